@@ -65,9 +65,11 @@ type popProcess struct {
 	privateKey *ecdh.PrivateKey
 	stop       func()
 	pause
-	// node and storedRoutes are guarded by backbone.mutex.
+	// These are guarded by backbone.mutex.
 	node         *pop.Node
 	storedRoutes *route.Table
+	// missedRoutes is the last table that a partition kept from the PoP.
+	missedRoutes *route.Table
 }
 
 type siteProcess struct {
@@ -251,15 +253,20 @@ func (b *backbone) publishTables(tables map[wire.PoPID]*route.Table) {
 	}
 	for id, table := range tables {
 		// PoPs install an epoch at different times, so they forward for each other on mixed epochs.
-		time.AfterFunc(2*controlDelay*time.Duration(id)/time.Duration(len(b.pops)), func() {
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			process := b.pops[id-1]
-			if process.storedRoutes == nil || table.Epoch > process.storedRoutes.Epoch {
-				process.storedRoutes = table
-				assert.NoError(b.t, process.node.InstallRoutes(table))
-			}
-		})
+		time.AfterFunc(2*controlDelay*time.Duration(id)/time.Duration(len(b.pops)), func() { b.installRoutes(int(id)-1, table) })
+	}
+}
+
+// installRoutes installs table or, if that is nil, the one that the PoP has missed.
+func (b *backbone) installRoutes(index int, table *route.Table) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	process := b.pops[index]
+	if table = cmp.Or(table, process.missedRoutes); b.network.isPartitioned(index) {
+		process.missedRoutes = table
+	} else if table != nil && (process.storedRoutes == nil || table.Epoch > process.storedRoutes.Epoch) {
+		process.storedRoutes = table
+		assert.NoError(b.t, process.node.InstallRoutes(table))
 	}
 }
 
@@ -281,14 +288,14 @@ func (b *backbone) startPoP(index int) {
 		require.NoError(b.t, node.InstallRoutes(process.storedRoutes))
 	}
 	stopNode := b.startTask(node.Run)
-	stopReports := b.startTask(func(ctx context.Context) error { return b.sendReports(ctx, node) })
+	stopReports := b.startTask(func(ctx context.Context) error { return b.sendReports(ctx, index, node) })
 	process.stop = func() {
 		stopNode()
 		stopReports()
 	}
 }
 
-func (b *backbone) sendReports(ctx context.Context, node *pop.Node) error {
+func (b *backbone) sendReports(ctx context.Context, index int, node *pop.Node) error {
 	for ctxtime.Sleep(ctx, 50*time.Millisecond) == nil {
 		select {
 		case <-ctx.Done():
@@ -296,7 +303,8 @@ func (b *backbone) sendReports(ctx context.Context, node *pop.Node) error {
 		case <-node.ReportChanges():
 		case <-time.After(450 * time.Millisecond):
 		}
-		if report := node.BuildReport(); !b.isHeadless.Load() {
+		if report := node.BuildReport(); !b.isHeadless.Load() && !b.network.isPartitioned(index) {
+			b.installRoutes(index, nil)
 			time.AfterFunc(controlDelay, func() { b.planner.HandleReport(report) })
 		}
 	}

@@ -96,6 +96,18 @@ func (n *network) setFaults(faults []*underlay.Fault) {
 	n.faults, n.state = faults, underlay.NewState(n.topology, values)
 }
 
+// isPartitioned reports whether a partition event cuts a PoP off from the controller.
+func (n *network) isPartitioned(pop int) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for provider := range n.topology.Providers {
+		if !n.state.GetLink(underlay.Endpoint{Kind: underlay.KindPoPControl, Index: pop}, underlay.Endpoint{Kind: underlay.KindController}, provider).Down {
+			return false
+		}
+	}
+	return true
+}
+
 func (n *network) setObserver(observe func(memnet.Datagram)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -157,11 +169,11 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 	if 100*n.random.Float64() < conditions.DuplicatePercent {
 		n.memory.Inject(*datagram)
 	}
-	if 100*n.random.Float64() < conditions.CorruptPercent {
-		datagram.Data[n.random.IntN(len(datagram.Data))] ^= 1 << n.random.IntN(8)
-	}
 	if n.observe != nil {
 		n.observe(*datagram)
+	}
+	if 100*n.random.Float64() < conditions.CorruptPercent {
+		datagram.Data[n.random.IntN(len(datagram.Data))] ^= 1 << n.random.IntN(8)
 	}
 	return true
 }

@@ -1,0 +1,234 @@
+package virtual
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/lab/checker"
+	"vasterline.dev/vasterline/internal/lab/evidence"
+	"vasterline.dev/vasterline/internal/lab/plan"
+	"vasterline.dev/vasterline/internal/lab/scenario"
+	"vasterline.dev/vasterline/internal/lab/underlay"
+	"vasterline.dev/vasterline/internal/udpio/memnet"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// electionDuration is how long PoPs have no controller after its leader fails.
+const electionDuration = 2 * time.Second
+
+// player applies the events of a scenario to a backbone, and records the evidence for the lab's checker.
+type player struct {
+	*backbone
+	origin   time.Time
+	observer *evidence.Observer
+	input    checker.Input
+	timeline *evidence.Timeline
+}
+
+// playScenario fails the test on each violation that the lab's checker finds. It omits bulk traffic,
+// capacity limits and changes of prefixes, and a fault of replicas is a partition of all PoPs.
+func playScenario(t *testing.T, description *scenario.Scenario) {
+	planned, err := plan.Build(description, 0)
+	require.NoError(t, err)
+	options := backboneOptions{
+		seed: description.Seed, popCount: description.Underlay.PoPs, siteCount: description.Sites.Count, pathsFile: description.Underlay.PathsFile,
+	}
+	runBackbone(t, options, func(b *backbone) {
+		topology, run := b.network.topology, &evidence.Run{Duration: description.Duration}
+		p := &player{
+			backbone: b, origin: time.Now(), timeline: &run.Timeline, observer: evidence.NewObserver(len(b.pops), len(topology.Providers), 0),
+			input: checker.Input{Scenario: description, Network: topology, Run: run, Epochs: b.network},
+		}
+		for index, site := range topology.Sites {
+			run.Sites = append(run.Sites, evidence.Site{Name: b.sites[index].object.GetName(), PoPs: []int{site.PrimaryPoP, site.SecondaryPoP}})
+		}
+		p.observer.StartRecording(0, description.Duration)
+		b.network.setObserver(p.observeDatagram)
+		plannedFlows := slices.DeleteFunc(planned.Flows, func(f plan.Flow) bool { return f.Class == scenario.ClassBulk })
+		for _, f := range plannedFlows {
+			b.startFlow(trafficKind{f.Header.DSCP, f.Interval, f.PacketBytes}, f.Source, f.Destination)
+		}
+		p.playEvents()
+		time.Sleep(description.Duration + maxFlightTime - p.readTime())
+		b.network.setObserver(nil)
+		run.Wire = p.observer.Collect()
+		p.collectTraffic(plannedFlows)
+		for _, violation := range checker.Check(p.input).Violations {
+			t.Errorf("%s at %.3f s: %s: %s", violation.Promise, violation.TimeSeconds, violation.Flow, violation.Message)
+		}
+	})
+}
+
+func (p *player) readTime() time.Duration { return time.Since(p.origin) }
+
+func (p *player) observeDatagram(datagram memnet.Datagram) {
+	source, _, _ := p.network.topology.ParseAddress(datagram.Source.Addr().As4())
+	destination, provider, _ := p.network.topology.ParseAddress(datagram.Destination.Addr().As4())
+	if source.Kind == underlay.KindPoP && destination.Kind == underlay.KindPoP {
+		hop := evidence.Link{Source: source.Index, Destination: destination.Index, Provider: provider}
+		p.observer.ObserveDatagram(&evidence.Datagram{Link: hop, Payload: datagram.Data, Time: p.readTime()})
+	}
+}
+
+func (p *player) collectTraffic(plannedFlows []plan.Flow) {
+	run := p.input.Run
+	run.Flows = plan.ToEvidence(plannedFlows)
+	recorder := evidence.NewTrafficRecorder(run.Flows, 0)
+	for index, sent := range p.flows {
+		recorded := &run.Flows[index]
+		sent.mutex.Lock()
+		recorded.Label, recorded.Start = sent.header.Label(plan.ToSiteID(sent.source)), sent.sendTimes[0].Sub(p.origin)
+		recorded.PacketCount = recorded.CountDue(run.Duration)
+		for sequence, sentAt := range sent.sendTimes[:recorded.PacketCount] {
+			recorder.RecordSend(index, sequence, sentAt.Sub(p.origin))
+			if deliveredAt := sent.deliveryTimes[sequence]; !deliveredAt.IsZero() {
+				recorder.RecordDelivery(sent.destination, index, sequence, sentAt.Sub(p.origin), deliveredAt.Sub(p.origin))
+			}
+		}
+		sent.mutex.Unlock()
+	}
+	run.Traffic = []evidence.Traffic{recorder.Collect()}
+}
+
+// Contains implements checker.EpochHistory.
+func (n *network) Contains(epoch wire.Epoch, class wire.ClassID, list wire.SegmentList) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.epochs[epoch][list[0].PoP()].Contains(class, list)
+}
+
+// EpochCount implements checker.EpochHistory.
+func (n *network) EpochCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.epochs)
+}
+
+func (p *player) playEvents() {
+	type step struct {
+		at  time.Duration
+		run func()
+	}
+	var steps []step
+	for _, event := range p.input.Scenario.Events {
+		if event.CapacityMbps != nil || event.Controller == scenario.ControllerFollower {
+			continue
+		}
+		if event.Controller != "" {
+			if event.Controller == scenario.ControllerLeader || event.Controller == scenario.ControllerMinority {
+				event.For = min(cmp.Or(event.For, electionDuration), electionDuration)
+			}
+			event = scenario.Event{At: event.At, For: event.For, Action: scenario.ActionPartition, PoPs: []string{scenario.AllPoPs}}
+		}
+		var undo func()
+		interval := evidence.Interval{Start: event.At, End: evidence.Forever}
+		steps = append(steps, step{event.At, func() { undo = p.applyEvent(event, interval) }})
+		if event.For > 0 {
+			interval.End = event.At + event.For
+			steps = append(steps, step{interval.End, func() { undo() }})
+		}
+		p.timeline.Events = append(p.timeline.Events, evidence.Event{Action: event.Action, Scheduled: event.At, Interval: interval})
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	for _, next := range steps {
+		time.Sleep(next.at - p.readTime())
+		next.run()
+	}
+}
+
+func (p *player) applyEvent(event scenario.Event, interval evidence.Interval) (undo func()) {
+	victim, sites := -1, []int(nil)
+	if event.PoP != "" {
+		victim = p.selectPoP(event.PoP)
+		event.PoP = p.pops[victim].object.GetName()
+		for index, site := range p.sites {
+			if site.object.GetPops()[0] == event.PoP {
+				sites = append(sites, index)
+			}
+		}
+		sites = sites[:event.CountSelectedSites(len(sites))]
+		p.t.Logf("%v: %s selects %s", event.At, event.Action, event.PoP)
+	}
+	switch event.Action {
+	case scenario.ActionKill, scenario.ActionPause:
+		return p.interruptPoP(victim, event, interval)
+	case scenario.ActionDrain:
+		p.timeline.Drains = append(p.timeline.Drains, evidence.Drain{PoP: victim, Interval: interval})
+		p.setDrained(victim, true)
+		return func() { p.setDrained(victim, false) }
+	case scenario.ActionMoveSites:
+		p.swapPoPs(sites)
+		return func() { p.swapPoPs(sites) }
+	}
+	return p.addFault(&underlay.Fault{Event: event, Sites: sites})
+}
+
+func (p *player) selectPoP(name string) int {
+	if index := p.network.topology.FindPoP(name); index >= 0 {
+		return index
+	}
+	loads := p.observer.CountRecentTransit(p.readTime())
+	if name == scenario.PoPBusiestHome {
+		for index := range loads {
+			loads[index] = len(p.listSitesAt(index))
+		}
+	}
+	return slices.Index(loads, slices.Max(loads))
+}
+
+func (p *player) addFault(added *underlay.Fault) (undo func()) {
+	setFaults := func(faults []*underlay.Fault) {
+		p.network.setFaults(faults)
+		set := checker.FaultSet{Time: p.readTime()}
+		for _, fault := range faults {
+			set.Faults = append(set.Faults, *fault)
+		}
+		p.input.FaultSets = append(p.input.FaultSets, set)
+	}
+	setFaults(append(p.network.faults, added))
+	return func() { setFaults(slices.DeleteFunc(p.network.faults, func(f *underlay.Fault) bool { return f == added })) }
+}
+
+// interruptPoP kills or pauses a PoP, unless another event already has.
+func (p *player) interruptPoP(index int, event scenario.Event, interval evidence.Interval) (undo func()) {
+	if slices.ContainsFunc(p.timeline.NodeOutages, func(o evidence.NodeOutage) bool { return o.Index == index && o.Overlaps(interval) }) {
+		return func() {}
+	}
+	process, losesDisk := p.pops[index], event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskStale
+	p.timeline.NodeOutages = append(p.timeline.NodeOutages, evidence.NodeOutage{Role: evidence.RolePoP, Index: index, Interval: interval, IsDiskEmpty: losesDisk})
+	if event.Action == scenario.ActionPause {
+		process.resumeAt.Store(p.origin.Add(interval.End).UnixNano())
+		return p.addFault(&underlay.Fault{Event: scenario.Event{Action: scenario.ActionPartition, PoPs: []string{event.PoP}}})
+	}
+	process.stop()
+	return func() {
+		if losesDisk {
+			p.mutex.Lock()
+			process.storedRoutes, process.missedRoutes = nil, cmp.Or(process.storedRoutes, process.missedRoutes)
+			p.mutex.Unlock()
+		}
+		p.startPoP(index)
+	}
+}
+
+func (b *backbone) setDrained(index int, isDrained bool) {
+	b.pops[index].object.Drained = isDrained
+	b.putObjects(v1.NewObject(b.pops[index].object))
+}
+
+func (p *player) swapPoPs(sites []int) {
+	var objects []*v1.Object
+	for _, site := range sites {
+		object, now := p.sites[site].object, p.readTime()
+		slices.Reverse(object.GetPops())
+		pops := []int{p.network.topology.FindPoP(object.GetPops()[0]), p.network.topology.FindPoP(object.GetPops()[1])}
+		p.timeline.SiteMoves = append(p.timeline.SiteMoves, evidence.SiteMove{Site: site, PoPs: pops, Interval: evidence.Interval{Start: now, End: now}})
+		objects = append(objects, v1.NewObject(object))
+	}
+	p.putObjects(objects...)
+}
