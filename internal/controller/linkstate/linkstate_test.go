@@ -221,3 +221,15 @@ func BenchmarkReportInterval(b *testing.B) {
 		f.BuildTopology(startTime)
 	}
 }
+
+func TestFirstReportAfterARestartMakesNoPeerSuspect(t *testing.T) {
+	f := newFixture(t, solvertest.NewChain(3, 1e8, 1e9))
+	f.runReports(time.Second)
+	f.RestartPoP(0)
+	report, now := f.BuildReport(0, f.elapsed), startTime.Add(f.elapsed+time.Millisecond)
+	report.Paths = nil
+	hasChanged, err := f.Update(report, now)
+	require.NoError(t, err)
+	assert.True(t, hasChanged)
+	assert.False(t, slices.ContainsFunc(f.BuildTopology(now).PoPs, func(pop solver.PoP) bool { return pop.Suspect }))
+}

@@ -27,7 +27,10 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		return false, err
 	}
 	pop := d.pops[from]
-	hasChanged = !pop.isReporting(receivedAt)
+	hasChanged = !pop.isReporting(receivedAt) || pop.bootID != report.BootId
+	if pop.bootID != report.BootId { // It has lost no peer, and its delays are of another clock.
+		clear(pop.peers)
+	}
 	pop.reportedAt, pop.bootID = receivedAt, report.BootId
 
 	statuses := d.storeSamples(from, report.GetPaths())
@@ -81,6 +84,9 @@ func (d *Database) storeSamples(from int, columns *controlv1.PathColumns) []peer
 				continue
 			}
 			peer := &d.pops[from].peers[to]
+			if peer.bootID != columns.PeerBootIds[peerRow] {
+				clear(peer.filters[:])
+			}
 			peer.bootID, peer.hasNewSamples = columns.PeerBootIds[peerRow], true
 			peer.samples[provider] = delaySample{columns.RawDelaysUs[row], columns.RoundTripsUs[row]}
 			statuses[to].states[provider] = pathStates[columns.States[row]]
