@@ -122,12 +122,15 @@ func (c *checker) describeDetour(outage *report.FlowOutage, flow *flow, deliveri
 
 func (c *checker) reportEvents(windows []*eventWindow) {
 	c.report.Events = []report.Event{}
-	epochTimes := c.listEpochTimes()
+	installedAt := c.findInstallationTimes()
 	for index, window := range windows {
 		applied := c.Run.Timeline.Events[index]
+		reaction := evidence.Interval{Start: window.Start, End: min(window.End, window.Start+settleTime, applied.End)}
 		event := report.Event{
 			Action: applied.Action, Description: applied.Description, AtSeconds: toSeconds(applied.Start),
-			Classes: map[string]report.EventClass{}, WorstFlows: []report.FlowOutage{}, NewEpochsMs: []float64{},
+			Classes: map[string]report.EventClass{}, WorstFlows: []report.FlowOutage{},
+			NewEpochsMs: listNewEpochsMs(installedAt, reaction), Repair: c.measureRepair(installedAt, reaction),
+			EnforcementMs:       c.measureEnforcement(window.Interval),
 			WritesUnavailableMs: toMilliseconds(c.measureWriteUnavailability(window.Interval)),
 		}
 		if applied.End < c.Run.Duration {
@@ -138,11 +141,6 @@ func (c *checker) reportEvents(windows []*eventWindow) {
 			slices.SortStableFunc(outages, func(a, b report.FlowOutage) int { return cmp.Compare(b.OutageMs, a.OutageMs) })
 			event.Classes[class] = summarizeOutages(outages, window.disconnectedCounts[class])
 			event.WorstFlows = append(event.WorstFlows, outages[:min(len(outages), worstFlowCount)]...)
-		}
-		for _, at := range epochTimes {
-			if window.Contains(at) && at < min(window.Start+settleTime, applied.End) {
-				event.NewEpochsMs = append(event.NewEpochsMs, toMilliseconds(at-window.Start))
-			}
 		}
 		c.report.Events = append(c.report.Events, event)
 	}

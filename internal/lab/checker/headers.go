@@ -1,13 +1,10 @@
 package checker
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/report"
-	"vasterline.dev/vasterline/internal/wire"
 )
 
 // checkRouteHeaders judges loop_free and single_epoch.
@@ -51,17 +48,4 @@ func (c *checker) findStampProblem(flow *flow, stamp evidence.StampRun) string {
 		return "the list starts at no PoP of the source site, so they were stamped again on the way"
 	}
 	return ""
-}
-
-// listEpochTimes returns, sorted, when each epoch was first seen in a packet.
-func (c *checker) listEpochTimes() []time.Duration {
-	firstTimes := map[wire.Epoch]time.Duration{}
-	for _, trace := range c.Run.Wire.Traces {
-		for _, stamp := range trace.Stamps {
-			if first, found := firstTimes[stamp.Epoch]; !found || stamp.Start < first {
-				firstTimes[stamp.Epoch] = stamp.Start
-			}
-		}
-	}
-	return slices.Sorted(maps.Values(firstTimes))
 }

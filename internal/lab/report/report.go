@@ -123,9 +123,19 @@ type Event struct {
 	// NewEpochsMs holds the time from the event to the first packet of each epoch that appeared
 	// before the run was stable again.
 	NewEpochsMs []float64 `json:"new_epochs_ms"`
+	Repair      Repair    `json:"repair"`
+	// EnforcementMs is how long after the acknowledged deletion of a site each flow to it was still forwarded.
+	EnforcementMs Distribution `json:"enforcement_ms"`
 	// WritesUnavailableMs is the longest time from the start of a write to the next acknowledgement
 	// of any write.
 	WritesUnavailableMs float64 `json:"writes_unavailable_ms"`
+}
+
+// Repair describes the epochs that took traffic off failed paths.
+type Repair struct {
+	// Ms is the time from the event until each affected ingress PoP used the last of them.
+	Ms     Distribution `json:"ms"`
+	Epochs int          `json:"epochs"`
 }
 
 // EventClass describes the flows of one class that lost a packet while they had connectivity.
