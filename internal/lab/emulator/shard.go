@@ -35,15 +35,17 @@ type shard struct {
 	sender
 	pollSet []unix.PollFd
 	reader  *mmsg.Reader
+	// nextSequences holds the sequence number of the next frame from each site host.
+	nextSequences []uint32
 
 	healthMutex sync.Mutex
-	health      evidence.EmulatorHealth
 }
 
 func newShard(emulator *Emulator) *shard {
 	s := &shard{reader: mmsg.NewReader(readBatchSize, mmsg.MaxMessageSize)}
-	s.plan = emulator.options.Plan
-	s.initialize(emulator, evidence.ReadClock())
+	s.nextSequences = make([]uint32, emulator.options.Plan.HostCount)
+	s.sender.initialize(emulator.options.Plan)
+	s.pipeline.initialize(emulator, evidence.ReadClock())
 	return s
 }
 
@@ -103,10 +105,10 @@ func (s *shard) relayBatch() (hasBacklog bool, err error) {
 	}
 	s.releaseDue(evidence.ReadClock(), func(due *datagram) {
 		if isFull := s.addDatagram(due); isFull {
-			s.flushBatch(&s.health)
+			s.flushBatch()
 		}
 	})
-	s.flushBatch(&s.health)
+	s.flushBatch()
 	return hasBacklog, nil
 }
 
@@ -122,7 +124,23 @@ func (s *shard) readSocket(socketIndex int) (messageCount int, err error) {
 		message := &messages[index]
 		// Receive timestamps are wall-clock time. The bounds contain the effect of a clock step.
 		age := min(max(time.Duration(wallTime-message.ReceiveTime), 0), time.Second)
-		s.health.ReceivedDatagrams += uint64(s.acceptMessage(message, portIndex, now-age))
+		if source, _, _ := s.emulator.options.Network.ParseAddress(message.Remote.Addr().As4()); source.Kind != underlay.KindSiteHost {
+			s.health.ReceivedDatagrams += uint64(s.acceptMessage(message, portIndex, now-age))
+		} else if source.Index < s.plan.HostCount {
+			s.acceptBundle(source.Index, message.Data, now-age)
+		}
 	}
 	return len(messages), err
+}
+
+// acceptBundle treats each frame as a datagram from a socket of its site.
+func (s *shard) acceptBundle(host int, bundle []byte, entryTime time.Duration) {
+	for sequence, frame := range underlay.ParseBundle(bundle) {
+		// The kernel counts a dropped bundle as one datagram. The gaps of reordered bundles sum to 0.
+		s.health.SocketDrops += uint64(int32(sequence - s.nextSequences[host]))
+		s.nextSequences[host] = sequence + 1
+		site := s.plan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: frame.Site}, 0)
+		message := mmsg.Message{Data: frame.Payload, SegmentSize: len(frame.Payload), Remote: site, Local: frame.Remote.Addr()}
+		s.health.ReceivedDatagrams += uint64(s.acceptMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime))
+	}
 }

@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"golang.org/x/net/bpf"
@@ -25,7 +26,7 @@ func (e *Emulator) openSockets(socketBufferSize int) error {
 		return err
 	}
 	socketsPerShard := min((receiveBufferSize+grantedSize-1)/grantedSize, maxSocketsPerShard)
-	steering := buildSteering(len(e.shards), socketsPerShard)
+	steering := buildSteering(len(e.shards), socketsPerShard, max(e.options.Plan.HostCount, 1))
 	for portIndex := range underlay.AdvertisedPortCount {
 		options.Address = netip.AddrPortFrom(netip.IPv4Unspecified(), e.options.Plan.GetAdvertisedPort(portIndex))
 		sockets, err := mmsg.OpenGroup(options, len(e.shards)*socketsPerShard, steering)
@@ -54,7 +55,8 @@ func probeBufferSize(options mmsg.Options) (int, error) {
 
 // buildSteering returns a SO_REUSEPORT program that selects the shard by the destination
 // address, and one of its sockets by a hash of both addresses. So one socket receives a whole link.
-func buildSteering(shardCount, socketsPerShard int) []bpf.Instruction {
+// The sites of one host count as one destination, so that their datagrams share bundles.
+func buildSteering(shardCount, socketsPerShard, hostCount int) []bpf.Instruction {
 	const (
 		networkHeaderOffset = 1<<32 - 0x100000 // SKF_NET_OFF
 		sourceOffset        = networkHeaderOffset + 12
@@ -64,6 +66,9 @@ func buildSteering(shardCount, socketsPerShard int) []bpf.Instruction {
 		// shards, while consecutive PoPs still get consecutive ones: each provider adds 19.
 		foldingModulus = 1<<underlay.AddressIndexBits - 19
 	)
+	getFirstAddress := func(kind underlay.Kind) uint32 {
+		return binary.BigEndian.Uint32(underlay.AddressPlan{}.GetListenAddress(underlay.Endpoint{Kind: kind}, 0).Addr().AsSlice())
+	}
 	return []bpf.Instruction{
 		bpf.LoadAbsolute{Off: destinationOffset, Size: 4},
 		bpf.StoreScratch{Src: bpf.RegA, N: 0},
@@ -77,6 +82,10 @@ func buildSteering(shardCount, socketsPerShard int) []bpf.Instruction {
 		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: uint32(shardCount)},
 		bpf.TAX{},
 		bpf.LoadScratch{Dst: bpf.RegA, N: 0},
+		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: getFirstAddress(underlay.KindSite), SkipTrue: 3},
+		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: getFirstAddress(underlay.KindSiteHost), SkipTrue: 2},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: 1<<underlay.AddressIndexBits - 1},
+		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(hostCount)},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: foldingModulus},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(shardCount)},
 		bpf.ALUOpX{Op: bpf.ALUOpAdd},

@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	// maxSitesPerHost keeps a traffic process under 4,096 descriptors, Linux's default hard limit.
+	// maxSitesPerHost bounds the burst of work in one traffic process when all its edges react to a fault.
 	maxSitesPerHost = 1200
 	// packetRatePerHost is the offered load, in packets per second, for which one more process starts.
-	packetRatePerHost = 7_000
+	packetRatePerHost = 14_000
 )
 
 // getFirstNamespaceSite returns the index of the site of namespaceEdges[0]. All earlier sites are in memory.
@@ -49,23 +49,23 @@ func (l *Lab) startNamespaces(ctx context.Context) error {
 	return nil
 }
 
-func (l *Lab) startTrafficHosts(ctx context.Context) error {
+func (l *Lab) countTrafficHosts() int {
 	siteCount, packetRate := l.getFirstNamespaceSite(), 0.0
 	for _, flow := range l.Plan.Flows {
 		packetRate += 1 / flow.Interval.Seconds()
 	}
-	hostCount := max((siteCount+maxSitesPerHost-1)/maxSitesPerHost, min(int(math.Ceil(packetRate/packetRatePerHost)), runtime.GOMAXPROCS(0)/2))
-	for index := range hostCount {
+	return max((siteCount+maxSitesPerHost-1)/maxSitesPerHost, min(int(math.Ceil(packetRate/packetRatePerHost)), runtime.GOMAXPROCS(0)/2))
+}
+
+func (l *Lab) startTrafficHosts(ctx context.Context) error {
+	for index := range l.addresses.HostCount {
 		l.trafficHosts = append(l.trafficHosts, l.newNode(evidence.RoleEdge, fmt.Sprint("sites-", index+1), index, l.getNodeMaxProcs()))
 		if err := l.startWorker(l.trafficHosts[index], worker.KindTraffic); err != nil {
 			return err
 		}
 	}
 	return runConcurrently(l.trafficHosts, func(index int, host *node) error {
-		config := traffic.Config{Flows: l.Plan.Flows, Probes: l.Plan.Probes, Addresses: map[int]netip.AddrPort{}}
-		for site := index; site < siteCount; site += hostCount {
-			config.Addresses[site] = l.getSiteAddress(site)
-		}
+		config := traffic.Config{Flows: l.Plan.Flows, Probes: l.Plan.Probes, Addresses: l.addresses, HostIndex: index}
 		return host.worker.Invoke(ctx, "Configure", config)
 	})
 }

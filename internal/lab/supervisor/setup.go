@@ -46,18 +46,19 @@ func (l *Lab) startWorkers(ctx context.Context) error {
 	for index, pop := range l.network.PoPs {
 		l.pops = append(l.pops, l.newNode(evidence.RolePoP, pop.Name, index, l.getNodeMaxProcs()))
 	}
+	if err := l.startNamespaces(ctx); err != nil {
+		return err
+	}
 	addresses, reservation, err := underlay.ReserveAddressPlan()
 	if err != nil {
 		return err
 	}
+	addresses.HostedSiteCount, addresses.HostCount = l.getFirstNamespaceSite(), l.countTrafficHosts()
 	l.addresses, l.closers = addresses, append(l.closers, reservation)
 	if err := l.startWorker(l.emulator, worker.KindEmulator); err != nil {
 		return err
 	}
 	if err := l.emulator.worker.Invoke(ctx, "Start", worker.EmulatorConfig{Network: l.network, Addresses: addresses}); err != nil {
-		return err
-	}
-	if err := l.startNamespaces(ctx); err != nil {
 		return err
 	}
 	return l.startTrafficHosts(ctx)

@@ -1,4 +1,4 @@
-// Package traffic hosts a lab's in-memory sites. Each is a real edge with its own key, socket and
+// Package traffic hosts a lab's in-memory sites. Each is a real edge with its own key, address and
 // sessions. The package sends the planned flows into them and verifies every packet that comes out.
 package traffic
 
@@ -7,8 +7,8 @@ import (
 	"crypto/ecdh"
 	"crypto/rand"
 	"fmt"
+	"log"
 	"log/slog"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"vasterline.dev/vasterline/internal/edge"
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/plan"
+	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/udpio"
 )
@@ -32,12 +33,12 @@ type Host struct {
 	firstProbe       int
 	isProbeDelivered []atomic.Bool
 	sites            map[int]*site
+	multiplexer      *multiplexer
 	recorder         atomic.Pointer[evidence.TrafficRecorder]
 	codecs           sync.Pool
 }
 
 type site struct {
-	address    netip.AddrPort
 	privateKey *ecdh.PrivateKey
 	queue      atomic.Pointer[tun.MemoryQueue]
 	node       *edge.Node
@@ -48,21 +49,27 @@ type site struct {
 type Config struct {
 	// Flows and Probes are those of the whole lab, because any packet may be misdelivered here.
 	Flows, Probes []plan.Flow
-	// Addresses holds the UDP listen address of each site, by site index.
-	Addresses map[int]netip.AddrPort
+	Addresses     underlay.AddressPlan
+	HostIndex     int
 }
 
 // Configure creates the sites, without edges.
-func (h *Host) Configure(config Config, _ *struct{}) error {
+func (h *Host) Configure(config Config, _ *struct{}) (err error) {
 	h.firstProbe, h.flows = len(config.Flows), config.Flows
 	h.flows = append(h.flows, config.Probes...)
 	h.isProbeDelivered = make([]atomic.Bool, len(config.Probes))
 	h.codecs.New = func() any { return new(packetCodec) }
 	h.sites = map[int]*site{}
-	for index, address := range config.Addresses {
-		h.sites[index] = &site{address: address, stopEdge: func() {}}
+	for index := config.HostIndex; index < config.Addresses.HostedSiteCount; index += config.Addresses.HostCount {
+		h.sites[index] = &site{stopEdge: func() {}}
 	}
-	return nil
+	if len(h.sites) == 0 {
+		return nil
+	}
+	if h.multiplexer, err = newMultiplexer(config.Addresses, config.HostIndex); err == nil {
+		go func() { log.Fatal(h.multiplexer.run()) }()
+	}
+	return err
 }
 
 // GenerateKeys gives each of the sites that this Host has a new key, and returns the public keys.
@@ -95,9 +102,8 @@ func (h *Host) startEdge(index int, assignment *vasterlinev1.Assignment) error {
 	site, logger := h.sites[index], slog.With("site_id", assignment.GetSiteId())
 	queue := tun.NewMemoryQueue(func(packet []byte) { h.receivePacket(index, packet) })
 	node, err := edge.New(edge.Options{
-		PrivateKey: site.privateKey, Assignment: assignment, Queues: []tun.Queue{queue},
-		Address: site.address, Listen: udpio.Listen, Logger: logger,
-		DisableOffload: true, // GRO needs megabytes of receive buffers for each edge
+		PrivateKey: site.privateKey, Assignment: assignment, Queues: []tun.Queue{queue}, Logger: logger,
+		Listen: func(udpio.Options) ([]udpio.Conn, error) { return []udpio.Conn{h.multiplexer.openConn(index)}, nil },
 	})
 	if err != nil {
 		return err

@@ -36,6 +36,17 @@ const (
 type AddressPlan struct {
 	// ListenPort is the first of the ports that nodes bind, each on its own IP address.
 	ListenPort uint16
+	// The first HostedSiteCount sites have no socket of their own. They are assigned round-robin to
+	// HostCount site hosts.
+	HostedSiteCount, HostCount int
+}
+
+// FindHost returns the index of the site host of endpoint.
+func (p AddressPlan) FindHost(endpoint Endpoint) (host int, isHosted bool) {
+	if endpoint.Kind != KindSite || endpoint.Index >= p.HostedSiteCount {
+		return 0, false
+	}
+	return endpoint.Index % p.HostCount, true
 }
 
 // ReserveAddressPlan finds a block of ports that no other lab or program uses. The reservation is a socket on
@@ -45,7 +56,7 @@ func ReserveAddressPlan() (plan AddressPlan, reservation io.Closer, err error) {
 	for _, block := range rand.Perm(blockCount) {
 		port := firstBlockPort + block*blockSize
 		if reservation, err = lockBlock(port); err == nil {
-			return AddressPlan{uint16(port)}, reservation, nil
+			return AddressPlan{ListenPort: uint16(port)}, reservation, nil
 		}
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			break

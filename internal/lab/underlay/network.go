@@ -99,6 +99,8 @@ const (
 	KindPoPControl
 	KindController
 	KindSite
+	// KindSiteHost is a process with many sites. It exchanges bundles with the emulator and has no links.
+	KindSiteHost
 )
 
 // Endpoint is a sender and receiver of datagrams.
