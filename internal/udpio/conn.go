@@ -25,7 +25,7 @@ const (
 	minClockStep = 200 * time.Microsecond
 )
 
-// writerPool lets thousands of Conns share a few Writers, and goroutines send without a lock.
+// writerPool lets goroutines send without a lock.
 var writerPool = sync.Pool{New: func() any { return new(mmsg.Writer) }}
 
 // socketConn is the Conn of real sockets.
@@ -34,7 +34,7 @@ type socketConn struct {
 	workerIndex int
 	// sockets has the expedited socket of each address, if any, and then the other one of each.
 	sockets []*mmsg.Socket
-	poller  poller
+	poller  *mmsg.Poller
 	mailbox mailbox
 	// idleWriter outlives garbage collections, which empty writerPool.
 	idleWriter atomic.Pointer[mmsg.Writer]
@@ -79,33 +79,13 @@ func (c *socketConn) RetainBatch() {
 	c.mailbox.retainMessages()
 }
 
-// isLightweight reports whether the Conn may be one of thousands in its process.
-func (c *socketConn) isLightweight() bool {
-	return c.group.options.DisableOffload && len(c.sockets) == 1 && c.group.options.WakeInterval == 0
-}
-
-// poller is an mmsg.Waiter in a lightweight Conn, and otherwise an mmsg.Poller.
-type poller interface {
-	Wait(timeout time.Duration) (readyIndexes []int, err error)
-	RecordBatch(messageCount, size int)
-	Wake()
-	Close() error
-}
-
-func (c *socketConn) newPoller() (poller, error) {
-	if c.isLightweight() {
-		return mmsg.NewWaiter(c.sockets[0])
-	}
-	return mmsg.NewPoller(c.sockets)
-}
-
 func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if c.needsBuffers && c.bufferCount < maxBufferCount {
 		c.allocateBuffers(2 * c.bufferCount)
 	}
 	if interval := c.group.options.WakeInterval; interval > 0 && timeout > 0 && !c.hasBacklog {
 		delay := max(interval-time.Since(c.lastWakeTime), 0)
-		c.poller.(*mmsg.Poller).Sleep(delay)
+		c.poller.Sleep(delay)
 		timeout -= delay
 	}
 	readyIndexes, err := c.poller.Wait(timeout)
@@ -218,7 +198,7 @@ func (c *socketConn) Send(messages []Message) (failedCount int) {
 		}
 	}
 	failedCount = writer.Flush()
-	if c.isLightweight() || !c.idleWriter.CompareAndSwap(nil, writer) {
+	if !c.idleWriter.CompareAndSwap(nil, writer) {
 		writerPool.Put(writer)
 	}
 	return min(failedCount, len(messages))

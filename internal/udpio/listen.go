@@ -50,11 +50,9 @@ func (g *socketGroup) openSockets() (err error) {
 		for index := range conn.sockets {
 			conn.queues = append(conn.queues, queueState{isExpedited: g.options.SeparateExpedited && index < len(g.addresses)})
 		}
-		poller, err := conn.newPoller()
-		if err != nil {
+		if conn.poller, err = mmsg.NewPoller(conn.sockets); err != nil {
 			return err
 		}
-		conn.poller = poller
 	}
 	return nil
 }
