@@ -41,7 +41,35 @@ later, paused once, partitioned twice), a new leader was elected 0.38 to 0.63 s 
 - At a cold start nobody had yet heard that the others were eligible, so all ranked first. At 400 ms the first
   leader took 3.66 s. Waiting 500 ms after becoming eligible gives 2.01 s.
 
+## Shorter detection
+
+The full-size lab took 2.7 s, and routes wait for the new leader too. The trials above had equal delays and no load.
+`TestElectionUnderLoadWithUnequalDelays` puts the replicas at random points of a sphere (400 ms between antipodes), gives
+each ticker its own phase and kills the leader under 10 writes a second. It showed that the 3 s promise was broken in rare
+layouts. With 300 seeds per cell, as median and maximum:
+
+| Silence before a pre-vote is granted, and sent | 3 replicas: planner starts | Next write | 5 replicas: planner starts | Next write |
+| --- | --- | --- | --- | --- |
+| 600 ms, 800 ms | 1.54 s, 2.42 s | 1.85 s, **3.21 s** | 1.53 s, 2.25 s | 1.90 s, **3.001 s** |
+| 450 ms, 450 ms | 1.20 s, 2.07 s | 1.51 s, 2.86 s | 1.18 s, 1.90 s | 1.55 s, 2.65 s |
+| The same, and early pre-votes answered (built) | 1.19 s, 2.07 s | 1.50 s, 2.86 s | 1.18 s, 1.90 s | 1.55 s, 2.65 s |
+
+450 ms is a heartbeat interval, a stall of 300 ms and one tick. The price is that a stall of 350 to 700 ms, which used to be
+ignored, can now cause an election when the replicas are close together.
+
+The 200 ms between the two old timeouts existed because Raft silently ignores a pre-vote while it still knows a leader. A
+replica now keeps that pre-vote and answers it at its own timeout. On the sphere this gains nothing, because by the triangle
+inequality a pre-vote hardly ever arrives first. At a 2 ms round trip the tick phases decide: without it an election took
+1.31 s, and with it under 0.6 s on 100 seeds.
+
+A shorter timeout relies on heartbeats using every provider, which the transport does only up to 200 bytes. When the leader's
+heartbeat and its periodic frame fell on one tick, they were 178 bytes before QUIC's 40 or more. The leader now sends only the
+heartbeat, which carries the same header. This was found by adding up the sizes; no election was traced to it.
+
+The rest is 5.5 round trips. Not tried: unsolicited pre-votes (half a round trip, but a candidate could no longer withdraw when
+the leader returns), and starting the planner before the term's first commit (one round trip, but its configuration may be old).
+
 ## Open
 
 A write already sent to the failed leader is retried only after the new term's first commit. At 400 ms it
-completes 2.99 s after the last heartbeat arrived, which can be 3.2 s after the failure. New writes are not delayed.
+completes 2.64 s after the last heartbeat arrived, which can be 2.9 s after the failure. New writes are not delayed.

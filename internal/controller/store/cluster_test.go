@@ -94,6 +94,7 @@ func (r *testReplica) pauseFor(duration time.Duration) {
 type clusterOptions struct {
 	replicaCount   int
 	roundTrip      time.Duration
+	getDelay       func(from, to uint64) time.Duration // one-way; overrides roundTrip
 	timePerByte    time.Duration
 	compactionSize int
 	usesRealSync   bool
@@ -117,8 +118,11 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 }
 
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
+	if options.getDelay == nil {
+		options.getDelay = func(_, _ uint64) time.Duration { return cmp.Or(options.roundTrip, 40*time.Millisecond) / 2 }
+	}
 	c := &testCluster{t: t, options: options, root: t.TempDir(), testNetwork: &testNetwork{
-		delay: cmp.Or(options.roundTrip, 40*time.Millisecond) / 2, timePerByte: options.timePerByte,
+		getDelay: options.getDelay, timePerByte: options.timePerByte,
 		listeners: map[uint64]*testListener{}, isCut: map[[2]uint64]bool{},
 	}}
 	t.Cleanup(func() {

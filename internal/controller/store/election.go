@@ -14,9 +14,10 @@ import (
 const (
 	tickInterval   = 50 * time.Millisecond
 	heartbeatTicks = 2
-	// leaderTimeout is the silence after which a follower grants pre-votes to others.
-	leaderTimeout = 600 * time.Millisecond
-	// electionTimeout is the silence after which the best candidate campaigns.
+	// leaderTimeout is the silence after which a follower grants pre-votes and the best candidate campaigns.
+	// It exceeds a heartbeat interval plus a stall of 300 ms.
+	leaderTimeout = 450 * time.Millisecond
+	// electionTimeout is how long the best candidate waits for a pre-vote or vote before it campaigns again.
 	electionTimeout = 800 * time.Millisecond
 	// electionStagger separates each candidate from the next best.
 	electionStagger = 500 * time.Millisecond
@@ -51,7 +52,7 @@ func (s *Store) tickElection() {
 		return
 	}
 	if status.Lead != raft.None && time.Since(s.lastLeaderContact) >= leaderTimeout {
-		s.stepNode(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		s.forgetLeader()
 	}
 	if !s.isEligible() {
 		// When a majority reconnects, its members must exchange their eligibility before the first campaigns.
@@ -59,6 +60,16 @@ func (s *Store) tickElection() {
 	} else if time.Since(s.timerStart) >= s.getCampaignDelay(status.GetTerm()) {
 		s.hasYielded, s.timerStart = false, time.Now()
 		_ = s.node.Campaign() // It returns no error, even when Raft declines to campaign.
+	}
+}
+
+// forgetLeader also answers the pre-votes that Raft ignored because they preceded this replica's own timeout.
+func (s *Store) forgetLeader() {
+	s.stepNode(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	for _, p := range s.peers {
+		if p.preVoteTime.After(s.lastLeaderContact) && s.admitMessage(p, p.preVote) {
+			s.stepNode(p.preVote)
+		}
 	}
 }
 
@@ -82,10 +93,14 @@ func (s *Store) isBetterCandidate(p *peer) bool {
 func (s *Store) updateElectionTimer(sender *peer, message *raftpb.Message) {
 	now := time.Now()
 	if status := s.node.BasicStatus(); status.Lead == sender.member.ID && status.GetTerm() == message.GetTerm() {
-		s.lastLeaderContact, s.timerStart = now, now
+		s.lastLeaderContact, s.timerStart = now, now.Add(leaderTimeout-electionTimeout)
 	}
+	if message.GetType() != raftpb.MsgPreVote {
+		return
+	}
+	sender.preVote, sender.preVoteTime = message, now
 	// A network outage delays the best candidate's pre-vote until the next one campaigns too.
-	if message.GetType() == raftpb.MsgPreVote && s.isBetterCandidate(sender) && now.Sub(s.lastLeaderContact) < yieldTimeout {
+	if s.isBetterCandidate(sender) && now.Sub(s.lastLeaderContact) < yieldTimeout {
 		s.hasYielded, s.timerStart = true, now
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/ctxtime"
@@ -13,13 +14,13 @@ import (
 
 // testNetwork connects replicas with reliable in-memory streams that have delay and directional partitions.
 type testNetwork struct {
-	delay       time.Duration // one-way
-	timePerByte time.Duration
+	getDelay     func(from, to uint64) time.Duration // one-way
+	timePerByte  time.Duration
+	observeWrite atomic.Pointer[func(from, to uint64, size int)]
 
 	mutex     sync.Mutex
 	listeners map[uint64]*testListener
 	isCut     map[[2]uint64]bool
-	sentBytes int
 }
 
 // idleTimeout is how long a stream survives a partition.
@@ -52,13 +53,6 @@ func (n *testNetwork) isLinkCut(from, to uint64) bool {
 	return n.isCut[[2]uint64{from, to}]
 }
 
-func (n *testNetwork) addSentBytes(size int) int {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.sentBytes += size
-	return n.sentBytes
-}
-
 func (n *testNetwork) openListener(id uint64) net.Listener {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -67,7 +61,7 @@ func (n *testNetwork) openListener(id uint64) net.Listener {
 }
 
 func (n *testNetwork) dialReplica(ctx context.Context, from, to uint64) (net.Conn, error) {
-	if err := ctxtime.Sleep(ctx, 2*n.delay); err != nil {
+	if err := ctxtime.Sleep(ctx, 2*n.getDelay(from, to)); err != nil {
 		return nil, err
 	}
 	n.mutex.Lock()
@@ -126,9 +120,11 @@ func (c *testConn) Write(data []byte) (int, error) {
 	if err := ctxtime.Sleep(c.lifetime, time.Duration(len(data))*c.network.timePerByte); err != nil {
 		return 0, err
 	}
-	c.network.addSentBytes(len(data))
+	if observe := c.network.observeWrite.Load(); observe != nil {
+		(*observe)(c.from, c.to, len(data))
+	}
 	select {
-	case c.segments <- segment{slices.Clone(data), time.Now().Add(c.network.delay)}:
+	case c.segments <- segment{slices.Clone(data), time.Now().Add(c.network.getDelay(c.from, c.to))}:
 		return len(data), nil
 	case <-c.lifetime.Done():
 		return 0, net.ErrClosed

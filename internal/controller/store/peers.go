@@ -21,6 +21,8 @@ type peer struct {
 	header      frameHeader // the latest on the control connection
 	lastContact time.Time
 	lastResend  time.Time
+	preVote     *raftpb.Message // the latest
+	preVoteTime time.Time
 }
 
 func (p *peer) isReachable() bool { return time.Since(p.lastContact) < contactTimeout }
@@ -108,6 +110,16 @@ func (s *Store) sendMessage(message *raftpb.Message) {
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		s.node.ReportSnapshot(id, snapshotStatus)
+	}
+}
+
+// sendPeriodicFrames skips the peers that get this leader's heartbeats. Two frames in one packet exceed
+// the size up to which the transport uses every provider, and one provider's outage could start an election.
+func (s *Store) sendPeriodicFrames() {
+	for id, p := range s.peers {
+		if s.state != StateLeader || s.cluster.Membership.findMember(id) < 0 {
+			s.sendFrame(p, nil)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"vasterline.dev/vasterline/internal/ctxtime"
 )
 
-var seedCount = flag.Uint64("seeds", 8, "number of fault schedules in TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 8, "number of seeds in each randomized test")
 
 // TestRandomFaults runs clients against overlapping faults. A seed fixes the random choices;
 // the order of goroutines within one virtual instant still varies.

@@ -110,6 +110,8 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 			s.node.ApplyConfChange(effects[i].confChange)
 			s.updatePeers(s.cluster.Membership)
 			hasNewMembership = true
+		} else if entry.GetType() == raftpb.EntryConfChange {
+			s.node.ApplyConfChange(&raftpb.ConfChange{}) // Raft expects this call for a canceled change.
 		}
 		s.uncompactedSize += len(entry.Data) + entryOverhead
 	}

@@ -198,9 +198,7 @@ func (s *Store) handleTick(tickCount int) {
 	s.tickElection()
 	s.expireRequests()
 	if tickCount%heartbeatTicks == 0 {
-		for _, peer := range s.peers {
-			s.sendFrame(peer, nil)
-		}
+		s.sendPeriodicFrames()
 	}
 	if tickCount%int(retryInterval/tickInterval) == 0 {
 		s.promoteLearner()

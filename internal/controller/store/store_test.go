@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -219,6 +220,8 @@ func TestLargestCommandKeepsTheLeader(t *testing.T) {
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		leader, followers := c.waitForLeader()
 		term := c.getReplica(leader).Status().Term
+		var sentBytes atomic.Int64
+		c.observeWrite.Store(new(func(_, _ uint64, size int) { sentBytes.Add(int64(size)) }))
 		command := "a" + strings.Repeat(" ", MaxCommandSize)
 		require.ErrorIs(t, c.proposeValue(leader, command), ErrInvalid)
 		c.killReplicas(followers[1])
@@ -227,7 +230,7 @@ func TestLargestCommandKeepsTheLeader(t *testing.T) {
 		c.requireValues(c.ids, "a")
 		require.Equal(t, term, c.getReplica(leader).Status().Term)
 		time.Sleep(time.Minute)
-		require.Equal(t, 3, c.addSentBytes(0)/MaxCommandSize, "one copy to the leader and one to each follower")
+		require.EqualValues(t, 3, sentBytes.Load()/MaxCommandSize, "one copy to the leader and one to each follower")
 	})
 }
 
