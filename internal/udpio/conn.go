@@ -103,9 +103,12 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if err := cmp.Or(c.readSockets(readyIndexes[:expeditedCount], len(c.group.addresses)), c.readSockets(readyIndexes[expeditedCount:], 0)); err != nil {
 		return nil, err
 	}
-	batchSize := 0
+	// Ages that left out the time spent reading would lengthen every path into a busy node.
+	batchSize, readEndTime := 0, time.Now()
 	for index := range c.messages {
-		batchSize += len(c.messages[index].Data)
+		message := &c.messages[index]
+		batchSize += len(message.Data)
+		message.Age = c.computeAge(readEndTime, message.receiveTime)
 	}
 	c.poller.RecordBatch(len(c.messages), batchSize)
 	return c.messages, nil
@@ -123,7 +126,7 @@ func (c *socketConn) readSocket(socketIndex, bufferCount int) error {
 	queue, addressIndex := &c.queues[socketIndex], socketIndex%len(c.group.addresses)
 	maxCount := min(bufferCount, targetReadSize/max(queue.meanSize, 1))
 	received, err := c.reader.Read(c.sockets[socketIndex], maxCount)
-	for queue.isExpedited && len(received) > 0 && queue.isStale(c.lastWakeTime, c.computeAge(&received[len(received)-1]), len(received) < maxCount) {
+	for queue.isExpedited && len(received) > 0 && queue.isStale(c.lastWakeTime, c.computeAge(c.lastWakeTime, received[len(received)-1].ReceiveTime), len(received) < maxCount) {
 		c.mailbox.overflowCount.Add(uint64(len(received)))
 		c.reader.Discard(len(received))
 		received, err = c.reader.Read(c.sockets[socketIndex], maxCount)
@@ -142,18 +145,18 @@ func (c *socketConn) readSocket(socketIndex, bufferCount int) error {
 		totalSize += len(message.Data)
 		c.dispatchMessage(Message{
 			Data: message.Data, SegmentSize: max(message.SegmentSize, 1), Remote: message.Remote,
-			AddressIndex: addressIndex, Age: c.computeAge(message), HasBacklog: hasBacklog,
+			AddressIndex: addressIndex, HasBacklog: hasBacklog, receiveTime: message.ReceiveTime,
 		})
 	}
 	queue.meanSize = totalSize / len(received)
 	return nil
 }
 
-func (c *socketConn) computeAge(message *mmsg.Message) time.Duration {
+func (c *socketConn) computeAge(now time.Time, receiveTime int64) time.Duration {
 	if c.hasClockStepped {
 		return 0
 	}
-	return time.Duration(max(c.lastWakeTime.UnixNano()-message.ReceiveTime, 0))
+	return time.Duration(max(now.UnixNano()-receiveTime, 0))
 }
 
 // dispatchMessage adds message to the batch. If a middlebox has rewritten TTLs, GRO may have merged

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"vasterline.dev/vasterline/internal/udpio/mmsg"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -342,9 +341,9 @@ func BenchmarkLoopback(b *testing.B) {
 }
 
 func TestAgeIgnoresAStepOfTheWallClock(t *testing.T) {
-	conn := socketConn{lastWakeTime: time.Unix(1000, 0)}
+	var conn socketConn
 	assertNoAge := func(receiveSeconds int64) {
-		require.Zero(t, conn.computeAge(&mmsg.Message{ReceiveTime: time.Unix(receiveSeconds, 0).UnixNano()}))
+		require.Zero(t, conn.computeAge(time.Unix(1000, 0), time.Unix(receiveSeconds, 0).UnixNano()))
 	}
 	assertNoAge(2000)
 	conn.hasClockStepped = true

@@ -17,11 +17,13 @@ type Message struct {
 	Remote      netip.AddrPort
 	// AddressIndex is the index of the local address in Options.Addresses.
 	AddressIndex int
-	// Age is how long a received message waited in the kernel. It is never negative, and it is 0
-	// across a step of the wall clock.
+	// Age is the time from a message's arrival until Receive returned. It is never negative, and it
+	// is 0 across a step of the wall clock.
 	Age time.Duration
 	// HasBacklog means that more messages wait behind a received one than its batch could take.
 	HasBacklog bool
+	// receiveTime is the kernel's timestamp, in nanoseconds of Unix time.
+	receiveTime int64
 }
 
 // Conn is one worker's share of a node's sockets. No method allocates once its buffers have
