@@ -5,6 +5,10 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// maxMessagesPerSendTime bounds the error of a header's send time. Each message takes the kernel
+// several microseconds, which the paths of the later ones would measure as delay.
+const maxMessagesPerSendTime = 8
+
 // Hop says where and how to send a record.
 type Hop struct {
 	Peer        *Peer
@@ -63,11 +67,19 @@ func (w *Worker) sendTrains(otherCount int) {
 			case ok:
 				w.messages = append(w.messages, finished.seal())
 			}
+			if len(w.messages) >= maxMessagesPerSendTime {
+				w.sendMessages()
+				w.now = w.node.Now()
+			}
 		}
 	}
+	w.sendMessages()
+	w.trains.removeSent(otherCount)
+}
+
+func (w *Worker) sendMessages() {
 	w.node.Drops.Add(drop.SendFailed, w.conn.Send(w.messages))
 	w.messages = w.messages[:0]
-	w.trains.removeSent(otherCount)
 }
 
 func (w *Worker) finishTrain(finished *train) (_ finishedTrain, ok bool) {
