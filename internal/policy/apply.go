@@ -75,7 +75,9 @@ func (t *Table) Apply(update *vasterlinev1.ConfigUpdate) (*Table, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, fmt.Errorf("compile revision %d: %w", update.GetRevision(), err)
 	}
-	return b.commitDrafts(), nil
+	b.commitDrafts()
+	b.updateDecisionVersions(t)
+	return b.Table, nil
 }
 
 // removeDependent removes the current version of a site or policy, while its names still resolve.
@@ -273,7 +275,7 @@ func (b *builder) getDraft(id wire.TenantID) *tenantDraft {
 	return draft
 }
 
-func (b *builder) commitDrafts() *Table {
+func (b *builder) commitDrafts() {
 	for id, draft := range b.drafts {
 		if len(draft.siteIDs) == 0 && draft.rules == nil {
 			b.tenants.delete(id)
@@ -283,5 +285,4 @@ func (b *builder) commitDrafts() *Table {
 		b.tenants.set(id, new(draft.tenant))
 	}
 	b.defaultClass = b.classes[b.classIDs.get(defaultClassName)]
-	return b.Table
 }

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"sync/atomic"
+
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -13,15 +15,39 @@ const cacheEntryCount = 1 << 14
 // (journal/policy-lookup.md). The zero value is ready.
 type Cache struct {
 	entries *[cacheEntryCount]cacheEntry
-	table   *Table
-	// generation changes with table, which invalidates every entry at once.
-	generation uint32
+}
+
+// decisionVersions has a number for each group of source sites that changes whenever a decision on
+// their packets may. So a revision invalidates little more than the cached decisions of its tenants.
+type decisionVersions [1024]uint64
+
+// lastDecisionVersion is shared by all tables, because a full update starts from an empty one.
+var lastDecisionVersion atomic.Uint64
+
+func (v *decisionVersions) getSlot(id wire.SiteID) *uint64 { return &v[int(id)%len(v)] }
+
+func (b *builder) updateDecisionVersions(previous *Table) {
+	version := lastDecisionVersion.Add(1)
+	if b.sharedRules != previous.sharedRules || b.classes != previous.classes {
+		for index := range b.decisionVersions {
+			b.decisionVersions[index] = version
+		}
+		return
+	}
+	b.decisionVersions = previous.decisionVersions
+	for tenantID := range b.drafts {
+		for _, changed := range [...]*tenant{previous.tenants.get(tenantID), b.tenants.get(tenantID)} {
+			for index := 0; changed != nil && index < len(changed.siteIDs); index++ {
+				*b.decisionVersions.getSlot(changed.siteIDs[index]) = version
+			}
+		}
+	}
 }
 
 // cacheEntry takes 64 bytes. Its first fields are all that a decision depends on.
 type cacheEntry struct {
 	sourceAddress, destinationAddress [16]byte
-	generation                        uint32
+	version                           uint64
 	sourceID                          wire.SiteID
 	sourcePort, destinationPort       uint16
 	protocol, dscp                    uint8
@@ -29,30 +55,26 @@ type cacheEntry struct {
 
 	class       wire.ClassID
 	destination *Site
-	rule        *Rule
 }
 
-// Classify returns table.Classify(sourceID, flow). label is flow.Label(sourceID), and flow has no
-// IPv4-mapped address, which ippacket.Parse ensures.
+// Classify returns table.Classify(sourceID, flow), but may omit its Rule. label is
+// flow.Label(sourceID), and flow has no IPv4-mapped address, which ippacket.Parse ensures.
 func (c *Cache) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow, label uint32) Decision {
-	if c.table != table {
-		c.table = table
-		if c.generation++; c.generation <= 1 { // the first use, or a wrap
-			c.entries, c.generation = new([cacheEntryCount]cacheEntry), 1
-		}
+	if c.entries == nil {
+		c.entries = new([cacheEntryCount]cacheEntry)
 	}
-	entry := &c.entries[label%cacheEntryCount]
-	if entry.generation == c.generation && entry.sourceID == sourceID &&
+	entry, version := &c.entries[label%cacheEntryCount], *table.decisionVersions.getSlot(sourceID)
+	if entry.destination != nil && entry.version == version && entry.sourceID == sourceID &&
 		entry.sourcePort == flow.SourcePort && entry.destinationPort == flow.DestinationPort &&
 		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.fragment == flow.Fragment &&
 		entry.sourceAddress == flow.Source.As16() && entry.destinationAddress == flow.Destination.As16() {
-		return Decision{Verdict: Forward, Destination: entry.destination, Class: table.classes[entry.class], Rule: entry.rule}
+		return Decision{Verdict: Forward, Destination: entry.destination, Class: table.classes[entry.class]}
 	}
 	decision := table.Classify(sourceID, flow)
 	if decision.Verdict == Forward {
 		*entry = cacheEntry{
-			flow.Source.As16(), flow.Destination.As16(), c.generation, sourceID, flow.SourcePort, flow.DestinationPort,
-			flow.Protocol, flow.DSCP, flow.Fragment, decision.Class.ID, decision.Destination, decision.Rule,
+			flow.Source.As16(), flow.Destination.As16(), version, sourceID, flow.SourcePort, flow.DestinationPort,
+			flow.Protocol, flow.DSCP, flow.Fragment, decision.Class.ID, decision.Destination,
 		}
 	}
 	return decision

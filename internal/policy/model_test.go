@@ -23,9 +23,12 @@ var modelClassNames = []string{defaultClassName, "voice", "bulk"}
 
 // model is a naive configuration that changes at random. Its objects have unique names.
 type model struct {
-	random  *rand.Rand
-	objects map[string]*vasterlinev1.Object
-	lastID  uint32
+	// cacheChecks each compare one cached decision of an earlier revision with table.
+	cacheChecks []func(table *Table)
+	cache       Cache
+	random      *rand.Rand
+	objects     map[string]*vasterlinev1.Object
+	lastID      uint32
 }
 
 func (m *model) allocateID() uint32 {
@@ -227,6 +230,14 @@ func (m *model) checkFlows(t *testing.T, table *Table, coverage map[string]bool)
 		require.Equal(t, expected, convertDecision(table.Classify(wire.SiteID(source.GetId()), flow)))
 		require.Equal(t, owner != nil && owner == source, table.OwnsAddress(wire.TenantID(tenant.Id), wire.SiteID(source.GetId()), flow.Source))
 		coverage[expected.verdict.String()], coverage[fmt.Sprint("word ", expected.ruleIndex/64)] = true, true
+		if sourceID := wire.SiteID(source.GetId()); expected.verdict == Forward {
+			m.cacheChecks = append(m.cacheChecks, func(table *Table) {
+				require.True(t, isCacheCorrect(&m.cache, table, sourceID, flow, flow.Label(sourceID)))
+			})
+		}
+	}
+	for _, checkCache := range m.cacheChecks[max(len(m.cacheChecks)-200, 0):] {
+		checkCache(table)
 	}
 }
 

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -162,7 +161,7 @@ func TestCacheComparesEveryField(t *testing.T) {
 	var cache Cache
 	for index, mutate := range []func(*query){
 		func(*query) {},
-		func(q *query) { q.table, cache.generation = nextTable, math.MaxUint32 },
+		func(q *query) { q.table = NewTable() },
 		func(q *query) { q.table = nextTable },
 		func(q *query) { q.sourceID += sitesPerTenant },
 		func(q *query) { q.Source = q.Source.Next() },
@@ -176,7 +175,22 @@ func TestCacheComparesEveryField(t *testing.T) {
 		q := query{buildFlow(0, 1, 0), table, 1}
 		require.Equal(t, Forward, cache.Classify(q.table, q.sourceID, &q.Flow, 0).Verdict)
 		mutate(&q) // the label stays 0, as in a collision
-		require.True(t, q.table.Classify(q.sourceID, &q.Flow) == cache.Classify(q.table, q.sourceID, &q.Flow, 0), "mutation %d", index)
+		require.True(t, isCacheCorrect(&cache, q.table, q.sourceID, &q.Flow, 0), "mutation %d", index)
+	}
+}
+
+func isCacheCorrect(cache *Cache, table *Table, sourceID wire.SiteID, flow *ippacket.Flow, label uint32) bool {
+	expected, cached := table.Classify(sourceID, flow), cache.Classify(table, sourceID, flow, label)
+	cached.Rule = expected.Rule
+	return cached == expected
+}
+
+func TestRevisionKeepsCachedDecisionsOfOtherTenants(t *testing.T) {
+	table := buildTable(t, 2, 0)
+	next, err := applyRules(table, &vasterlinev1.Rule{Deny: true})
+	require.NoError(t, err)
+	for siteID, isKept := range map[wire.SiteID]bool{1: false, 1 + sitesPerTenant: true} {
+		require.Equal(t, isKept, *table.decisionVersions.getSlot(siteID) == *next.decisionVersions.getSlot(siteID))
 	}
 }
 

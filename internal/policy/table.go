@@ -62,6 +62,8 @@ type Table struct {
 	classes      [256]*Class
 	defaultClass *Class
 	sharedRules  *ruleList // of the policy without a tenant
+
+	decisionVersions decisionVersions
 }
 
 // NewTable returns the table of an empty configuration.
