@@ -193,6 +193,36 @@ func TestFailedMessageDoesNotAffectOthers(t *testing.T) {
 	collectDatagrams(t, 50, conn)
 }
 
+func TestBatchSurvivesOffloadRejectedAtRunTimeAndOneFailingPeer(t *testing.T) {
+	const segmentSize, segmentCount = 100, 3
+	sender, receiver := openConns(t, Options{}, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
+	content := make([]byte, 2*segmentCount*segmentSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	batch := []Message{
+		{Data: content[:len(content)/2], SegmentSize: segmentSize, Remote: receiver.LocalAddresses()[0]},
+		{Data: content, SegmentSize: segmentSize, Remote: loopbackIPv4}, // The kernel refuses port 0.
+		{Data: content[len(content)/2:], SegmentSize: segmentSize, Remote: receiver.LocalAddresses()[0]},
+	}
+	for _, step := range []struct {
+		name                 string
+		conn                 Conn
+		level, option, value int
+	}{
+		{"offload works", sender, unix.SOL_SOCKET, unix.SO_NO_CHECK, 0},
+		{"GSO is rejected", sender, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1}, // GSO over IPv4 needs checksums.
+		{"GRO is off too", receiver, unix.SOL_UDP, unix.UDP_GRO, 0},
+		{"GSO works again", sender, unix.SOL_SOCKET, unix.SO_NO_CHECK, 0},
+	} {
+		require.NoError(t, unix.SetsockoptInt(step.conn.(*socketConn).sockets[0].FD(), step.level, step.option, step.value))
+		require.Equal(t, 1, sender.Send(batch), step.name)
+		var received []byte
+		for _, message := range collectDatagrams(t, 2*segmentCount, receiver)[0] {
+			received = append(received, message.Data...)
+		}
+		require.Equal(t, content, received, step.name)
+	}
+}
+
 func TestWildcardSocketRepliesFromDestinationAddress(t *testing.T) {
 	placeholder := openConns(t, Options{}, netip.AddrPort{})[0]
 	remote := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.77"), placeholder.LocalAddresses()[0].Port())

@@ -98,6 +98,7 @@ func (w *Writer) sendUnsegmented(index int) {
 		w.encodeHeader(index)
 		if _, errno := w.socket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), 1); errno != 0 {
 			w.failedCount++
+			return // The destination is at fault, not GSO.
 		}
 	}
 }
