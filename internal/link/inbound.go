@@ -59,7 +59,8 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	received.receivedBytes += uint64(reception.WireBytes)
 	state.ack.DatagramCount += uint32(reception.DatagramCount)
 	state.ack.ByteCount += uint32(reception.WireBytes)
-	if reception.MissingCount != 0 && !l.monitor.isOverflowing(now) &&
+	// The missing datagrams were due before this one arrived, which may be long before it is read.
+	if reception.MissingCount != 0 && !l.monitor.hasOverflowedSince(reception.ArrivedAt-staleGapAge) &&
 		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
 		state.gaps.commit(now, &state.ack)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.DatagramCount))

@@ -12,8 +12,6 @@ const (
 	stallThreshold = 15 * time.Millisecond
 	// stallGrace lets a node that was not running read its queued acknowledgements.
 	stallGrace = 40 * time.Millisecond
-	// overflowMemory is how long after a receive buffer overflow counter gaps are not path loss.
-	overflowMemory = time.Second
 )
 
 // Monitor holds what all links of one node have in common: its ports, its own lateness and its
@@ -128,9 +126,7 @@ func (m *Monitor) getGraceEnd() time.Duration { return m.graceEnd.load() }
 // RecordOverflow notes that the node's own receive buffer has dropped datagrams.
 func (m *Monitor) RecordOverflow(now time.Duration) { m.overflowAt.store(now) }
 
-func (m *Monitor) isOverflowing(now time.Duration) bool {
-	return now-m.overflowAt.load() < overflowMemory
-}
+func (m *Monitor) hasOverflowedSince(start time.Duration) bool { return m.overflowAt.load() > start }
 
 // CountAlarms returns how often a path went down, and how often it proved to have been working.
 func (m *Monitor) CountAlarms() (alarmCount, falseAlarmCount uint64) {
