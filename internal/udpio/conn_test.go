@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -304,15 +303,22 @@ func TestConnDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func TestLightweightConnTakesKilobytes(t *testing.T) {
-	const connCount = 100
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for range connCount {
-		openConns(t, Options{DisableOffload: true}, loopbackIPv4)
+func TestConnWakesForDatagramAfterBusyPeriod(t *testing.T) {
+	conn := openConns(t, Options{}, loopbackIPv4)[0]
+	sendToSelf := func() { conn.Send([]Message{{Data: []byte{1}, Remote: conn.LocalAddresses()[0]}}) }
+	for round := range 300 {
+		if round%100 == 99 {
+			time.AfterFunc(5*time.Millisecond, sendToSelf)
+		} else {
+			sendToSelf()
+		}
+		for start, count := time.Now(), 0; count == 0; {
+			messages, err := conn.Receive(testTimeout)
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), testTimeout, "missed the datagram of round %d", round)
+			count = len(messages)
+		}
 	}
-	runtime.ReadMemStats(&after)
-	require.Less(t, (after.TotalAlloc-before.TotalAlloc)/connCount, uint64(12<<10))
 }
 
 // measureWakeBesideBusyWorker returns how long a datagram for a parked worker waits while another

@@ -15,6 +15,10 @@ import (
 	"vasterline.dev/vasterline/internal/netpoll"
 )
 
+// detachAfterWaitCount is the number of consecutive Waits that find a readable socket after which
+// the sockets leave the epoll set. Membership costs several cache misses for each datagram.
+const detachAfterWaitCount = 32
+
 // Poller waits until one of its sockets is readable. It parks the goroutine and holds no thread.
 // One goroutine may call Wait and Sleep, and any may call Wake and Close.
 //
@@ -31,8 +35,12 @@ type Poller struct {
 	timer     descriptor // timerfd
 	isWoken   atomic.Bool
 
-	events       []unix.EpollEvent
-	readyIndexes []int
+	sockets []*Socket
+	// busyWaitCount counts up to detachAfterWaitCount. At that value, pollSet replaces inner.
+	busyWaitCount int
+	pollSet       []unix.PollFd
+	events        []unix.EpollEvent
+	readyIndexes  []int
 
 	// Arguments and state of the callbacks, which are bound once so that parking does not allocate.
 	timeout        time.Duration
@@ -45,27 +53,29 @@ type Poller struct {
 // NewPoller returns a Poller for sockets, which it does not own. Its timeouts are precise below 1 ms.
 func NewPoller(sockets []*Socket) (*Poller, error) {
 	p := &Poller{
+		sockets:      sockets,
 		events:       make([]unix.EpollEvent, len(sockets)),
 		readyIndexes: make([]int, 0, len(sockets)),
 	}
 	p.inner.fd, p.timer.fd = -1, -1
 	p.armCallback = p.arm
 	p.disarmCallback = func(outerFD uintptr) { p.setSocketEvents(outerFD, 0) }
-	if err := p.openDescriptors(sockets); err != nil {
+	if err := p.openDescriptors(); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	return p, nil
 }
 
-func (p *Poller) openDescriptors(sockets []*Socket) (err error) {
+func (p *Poller) openDescriptors() (err error) {
 	if p.inner.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return err
 	}
-	for index, socket := range sockets {
-		if err := unix.EpollCtl(p.inner.fd, unix.EPOLL_CTL_ADD, socket.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(index)}); err != nil {
-			return err
-		}
+	for _, socket := range p.sockets {
+		p.pollSet = append(p.pollSet, unix.PollFd{Fd: int32(socket.fd), Events: unix.POLLIN})
+	}
+	if err := p.updateMembership(unix.EPOLL_CTL_ADD); err != nil {
+		return err
 	}
 	outerFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
@@ -84,13 +94,39 @@ func (p *Poller) openDescriptors(sockets []*Socket) (err error) {
 	return unix.EpollCtl(outerFD, unix.EPOLL_CTL_ADD, p.timer.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
+func (p *Poller) updateMembership(operation int) error {
+	p.inner.mutex.RLock()
+	defer p.inner.mutex.RUnlock()
+	for index, socket := range p.sockets {
+		socket.mutex.RLock()
+		err := unix.EpollCtl(p.inner.fd, operation, socket.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(index)})
+		socket.mutex.RUnlock()
+		if errno, ok := errors.AsType[unix.Errno](err); ok {
+			return convertErrno(errno)
+		}
+	}
+	return nil
+}
+
 // Wait returns the ascending indexes of the readable sockets, valid until the next call. If there
 // are none, it first waits for one, for timeout or for Wake. It may return early.
 // The error is net.ErrClosed after Close.
 func (p *Poller) Wait(timeout time.Duration) (readyIndexes []int, err error) {
-	if err = p.poll(); err == nil && len(p.readyIndexes) == 0 && timeout > 0 {
+	switch err = p.poll(); {
+	case err != nil:
+	case len(p.readyIndexes) == 0 && timeout > 0 && !p.isWoken.Load():
+		if p.isDetached() {
+			if err := p.updateMembership(unix.EPOLL_CTL_ADD); err != nil {
+				return nil, err
+			}
+		}
+		p.busyWaitCount = 0
 		p.park(timeout, true)
 		err = p.poll()
+	case len(p.readyIndexes) > 0 && !p.isDetached():
+		if p.busyWaitCount++; p.isDetached() {
+			err = p.updateMembership(unix.EPOLL_CTL_DEL)
+		}
 	}
 	p.isWoken.Store(false)
 	return p.readyIndexes, err
@@ -118,13 +154,31 @@ func (p *Poller) Close() error {
 	return err
 }
 
+func (p *Poller) isDetached() bool { return p.busyWaitCount == detachAfterWaitCount }
+
 func (p *Poller) poll() error {
-	count, errno := p.inner.call(unix.SYS_EPOLL_PWAIT, unsafe.Pointer(&p.events[0]), len(p.events))
 	p.readyIndexes = p.readyIndexes[:0]
+	if p.isDetached() {
+		err := PollDescriptors(p.pollSet)
+		for index, entry := range p.pollSet {
+			if entry.Revents != 0 {
+				p.readyIndexes = append(p.readyIndexes, index)
+			}
+		}
+		return err
+	}
+	count, errno := p.inner.call(unix.SYS_EPOLL_PWAIT, unsafe.Pointer(&p.events[0]), len(p.events))
 	for _, event := range p.events[:count] {
 		p.readyIndexes = append(p.readyIndexes, int(event.Fd))
 	}
 	slices.Sort(p.readyIndexes)
+	return convertErrno(errno)
+}
+
+// PollDescriptors sets Revents in each element of pollSet, without blocking.
+func PollDescriptors(pollSet []unix.PollFd) error {
+	var timeout unix.Timespec
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&pollSet[0])), uintptr(len(pollSet)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return convertErrno(errno)
 }
 
