@@ -18,8 +18,13 @@ import (
 	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
-// maxShardCount bounds the cost of wake-ups. A shard carries up to about 90,000 datagrams/s.
-const maxShardCount = 24
+const (
+	// maxWorkerCount bounds the cost of wake-ups. A worker carries up to about 90,000 datagrams/s.
+	maxWorkerCount = 24
+
+	// shardsPerWorker limits the traffic that waits for a worker that is descheduled during a batch.
+	shardsPerWorker = 4
+)
 
 // Options configures an Emulator.
 type Options struct {
@@ -47,8 +52,12 @@ type transition struct {
 
 // New binds the advertised addresses. Datagrams wait in the sockets until Run is called.
 func New(options Options) (*Emulator, error) {
-	// The size of the network does not predict its load, so there is a shard for every second core.
-	emulator := newEmulator(options, max(1, min(runtime.GOMAXPROCS(0)/2, maxShardCount)))
+	// The size of the network does not predict its load, so there is a worker for every third core.
+	shardCount := 1
+	if workerCount := min((runtime.GOMAXPROCS(0)+2)/3, maxWorkerCount); workerCount > 1 {
+		shardCount = workerCount * shardsPerWorker
+	}
+	emulator := newEmulator(options, shardCount)
 	if err := emulator.openSockets(receiveBufferSize); err != nil {
 		emulator.closeSockets()
 		return nil, fmt.Errorf("start the emulator: %w", err)
@@ -73,8 +82,14 @@ func newEmulator(options Options, shardCount int) *Emulator {
 func (e *Emulator) Run(ctx context.Context) error {
 	defer e.closeSockets()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shard := range e.shards {
-		group.Go(func() error { return shard.run(ctx) })
+	// Consecutive shards have similar loads, so they go to different workers.
+	shardsByWorker := make([][]*shard, max(len(e.shards)/shardsPerWorker, 1))
+	for index, shard := range e.shards {
+		owned := &shardsByWorker[index%len(shardsByWorker)]
+		*owned = append(*owned, shard)
+	}
+	for _, shards := range shardsByWorker {
+		group.Go(func() error { return e.runWorker(ctx, shards) })
 	}
 	return group.Wait()
 }
@@ -103,12 +118,12 @@ func (e *Emulator) getState(entryTime time.Duration) *underlay.State {
 func (e *Emulator) CollectHealth() evidence.EmulatorHealth {
 	var total evidence.EmulatorHealth
 	for _, shard := range e.shards {
-		shard.healthMutex.Lock()
+		shard.mutex.Lock()
 		total.Lateness.Merge(&shard.health.Lateness)
 		total.ReceivedDatagrams += shard.health.ReceivedDatagrams
 		total.SocketDrops += shard.health.SocketDrops
 		shard.health = evidence.EmulatorHealth{}
-		shard.healthMutex.Unlock()
+		shard.mutex.Unlock()
 	}
 	return total
 }

@@ -127,12 +127,12 @@ func TestKernelSteersEachPortToOneShard(t *testing.T) {
 	}
 	shardsByProvider := map[int][]int{}
 	for shardIndex, shard := range emulator.shards {
-		shard.healthMutex.Lock()
+		shard.mutex.Lock()
 		assert.NotEmpty(t, shard.links, "shard %d has no port", shardIndex)
 		for _, link := range shard.links {
 			shardsByProvider[link.provider] = append(shardsByProvider[link.provider], shardIndex)
 		}
-		shard.healthMutex.Unlock()
+		shard.mutex.Unlock()
 	}
 	for provider := range 4 {
 		assert.Len(t, slices.Compact(shardsByProvider[provider]), 1)

@@ -1,12 +1,10 @@
 package emulator
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -29,70 +27,74 @@ const (
 	readBatchSize = 64
 )
 
-// shard is one goroutine's sockets and pipeline.
+// shard is the sockets and pipeline of some destinations.
 type shard struct {
+	// dueTime is that of the latest schedule.
+	dueTime      atomic.Int64
+	wakeInterval time.Duration
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
 	pipeline
 	sender
 	pollSet []unix.PollFd
 	reader  *mmsg.Reader
 	// nextSequences holds the sequence number of the next frame from each site host.
 	nextSequences []uint32
-
-	healthMutex sync.Mutex
 }
 
 func newShard(emulator *Emulator) *shard {
 	s := &shard{reader: mmsg.NewReader(readBatchSize, mmsg.MaxMessageSize)}
+	s.wakeInterval = min(max(wakeIntervalPerPoP*time.Duration(len(emulator.options.Network.PoPs)), minWakeInterval), maxWakeInterval)
 	s.nextSequences = make([]uint32, emulator.options.Plan.HostCount)
 	s.sender.initialize(emulator.options.Plan)
 	s.pipeline.initialize(emulator, evidence.ReadClock())
 	return s
 }
 
-// run waits in the kernel, not in the Go runtime's poller: there, one busy shard can keep the
-// others from waking (journal/emulator.md).
-func (s *shard) run(ctx context.Context) error {
-	for _, socket := range s.sockets {
-		s.pollSet = append(s.pollSet, unix.PollFd{Fd: int32(socket.FD()), Events: unix.POLLIN})
+func buildPollSet(sockets []*mmsg.Socket) (pollSet []unix.PollFd) {
+	for _, socket := range sockets {
+		pollSet = append(pollSet, unix.PollFd{Fd: int32(socket.FD()), Events: unix.POLLIN})
 	}
-	wakeInterval := min(max(wakeIntervalPerPoP*time.Duration(len(s.emulator.options.Network.PoPs)), minWakeInterval), maxWakeInterval)
-	for pollTimeout := time.Duration(0); ctx.Err() == nil; {
-		readyCount, err := unix.Ppoll(s.pollSet, new(unix.NsecToTimespec(int64(pollTimeout))), nil)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("poll the emulator's sockets: %w", err)
-		}
-		wakeTime := evidence.ReadClock()
-		hasBacklog, err := s.relayBatch()
-		if err != nil {
-			return fmt.Errorf("read the emulator's sockets: %w", err)
-		}
-		if pollTimeout = 0; hasBacklog {
-			continue
-		}
-		now := evidence.ReadClock()
-		if nextExpiry := s.findNextExpiry(now + readInterval); readyCount > 0 || nextExpiry < now+readInterval {
-			// Sleeping instead of waiting on the sockets spares each sender the cost of a wake-up.
-			sleepThread(max(nextExpiry, wakeTime+wakeInterval) - now)
-		} else {
-			pollTimeout = s.findNextExpiry(now+idleTimeout) - now
-		}
-	}
-	return nil
+	return pollSet
 }
 
-// sleepThread is precise below 1 ms, unlike time.Sleep. The raw system call keeps the runtime from
-// handing this thread's processor to another thread; a preemption signal ends the sleep early.
-func sleepThread(duration time.Duration) {
-	if duration > 0 {
-		timeout := unix.NsecToTimespec(int64(duration))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+// schedule says when to serve a shard again. Unless isBusy is set, a new datagram makes it due too.
+type schedule struct {
+	dueTime time.Duration
+	isBusy  bool
+}
+
+// tryServe relays one batch, unless another worker is doing so.
+func (s *shard) tryServe() (schedule, error) {
+	startTime := evidence.ReadClock()
+	if !s.mutex.TryLock() {
+		return schedule{startTime + s.wakeInterval, true}, nil
 	}
+	defer s.mutex.Unlock()
+	receivedCount := s.health.ReceivedDatagrams
+	hasBacklog, err := s.relayBatch()
+	if err != nil {
+		return schedule{}, fmt.Errorf("read the emulator's sockets: %w", err)
+	}
+	now := evidence.ReadClock()
+	next := schedule{now, true}
+	switch nextExpiry := s.findNextExpiry(now + readInterval); {
+	case hasBacklog:
+	case s.health.ReceivedDatagrams > receivedCount || nextExpiry < now+readInterval:
+		next.dueTime = max(min(nextExpiry, startTime+readInterval), startTime+s.wakeInterval)
+	default:
+		next = schedule{s.findNextExpiry(now + idleTimeout), false}
+	}
+	s.dueTime.Store(int64(next.dueTime))
+	return next, nil
 }
 
 // relayBatch reads one batch from each ready socket and sends everything that is due.
 func (s *shard) relayBatch() (hasBacklog bool, err error) {
-	s.healthMutex.Lock()
-	defer s.healthMutex.Unlock()
+	if err := mmsg.PollDescriptors(s.pollSet); err != nil {
+		return false, err
+	}
 	for socketIndex, entry := range s.pollSet {
 		if entry.Revents == 0 {
 			continue

@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 
 	"golang.org/x/net/bpf"
@@ -36,6 +37,12 @@ func (e *Emulator) openSockets(socketBufferSize int) error {
 		for index, socket := range sockets {
 			shard := e.shards[index%len(e.shards)]
 			shard.sockets = append(shard.sockets, socket)
+			shard.pollSet = buildPollSet(shard.sockets)
+			// With Don't Fragment, the kernel takes no IP ID from a table that all cores share.
+			err = errors.Join(err, unix.SetsockoptInt(socket.FD(), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

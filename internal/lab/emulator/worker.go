@@ -1,0 +1,60 @@
+package emulator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"vasterline.dev/vasterline/internal/lab/evidence"
+)
+
+// takeoverDelay is how late a shard must be for any worker to serve it. Its own worker may be waiting
+// for a virtual CPU that the host has descheduled.
+const takeoverDelay = time.Millisecond
+
+// runWorker waits in the kernel, not in the Go runtime's poller: there, one busy worker can keep the
+// others from waking (journal/emulator.md).
+func (e *Emulator) runWorker(ctx context.Context, ownShards []*shard) error {
+	var pollSet []unix.PollFd
+	for _, shard := range ownShards {
+		pollSet = append(pollSet, buildPollSet(shard.sockets)...)
+	}
+	for ctx.Err() == nil {
+		dueTime, isBusy := evidence.Forever, false
+		for _, shard := range ownShards {
+			next, err := shard.tryServe()
+			if err != nil {
+				return err
+			}
+			dueTime, isBusy = min(dueTime, next.dueTime), isBusy || next.isBusy
+		}
+		now := evidence.ReadClock()
+		for _, shard := range e.shards {
+			if now-time.Duration(shard.dueTime.Load()) > takeoverDelay {
+				if _, err := shard.tryServe(); err != nil {
+					return err
+				}
+			}
+		}
+		if timeout := max(dueTime-evidence.ReadClock(), 0); isBusy {
+			// Sleeping instead of waiting on the sockets spares each sender the cost of a wake-up.
+			sleepThread(timeout)
+		} else if _, err := unix.Ppoll(pollSet, new(unix.NsecToTimespec(int64(timeout))), nil); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("poll the emulator's sockets: %w", err)
+		}
+	}
+	return nil
+}
+
+// sleepThread is precise below 1 ms, unlike time.Sleep. The raw system call keeps the runtime from
+// handing this thread's processor to another thread; a preemption signal ends the sleep early.
+func sleepThread(duration time.Duration) {
+	if duration > 0 {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	}
+}
