@@ -51,7 +51,9 @@ type Node struct {
 	mesh    *mesh.Node
 	senders []*sender
 	// active is the PoP that outbound packets go to. Inbound packets are accepted from every PoP.
-	active     atomic.Pointer[uplink]
+	active atomic.Pointer[uplink]
+	// standby takes the flows that active has diverted. It may be nil.
+	standby    atomic.Pointer[uplink]
 	treatments treatmentTable
 	// pendingError is an ICMP error for the receiving worker to write to the TUN device.
 	pendingError atomic.Pointer[[]byte]

@@ -8,6 +8,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/wire"
@@ -54,7 +55,15 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		s.node.sendTooBig(packet)
 		return drop.TooBig
 	}
-	s.SendPacket(active.peer, s.node.treatments.byLabel[s.flow.Label(s.node.site)], packet)
+	treatment := s.node.treatments.byLabel[s.flow.Label(s.node.site)]
+	if treatment&wire.TreatmentDiverted != 0 {
+		if standby := s.node.standby.Load(); standby != nil && standby != active && standby.peer.Selection().Quality() > link.Suspect {
+			s.SendPacket(standby.peer, treatment&^wire.TreatmentDiverted, packet)
+		} else {
+			treatment &^= wire.TreatmentDiverted
+		}
+	}
+	s.SendPacket(active.peer, treatment, packet)
 	return drop.None
 }
 

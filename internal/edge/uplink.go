@@ -70,15 +70,19 @@ func (r *receiver) confirmSwitch(best *uplink) *uplink {
 	return active
 }
 
-// selectUplink makes the first of the best uplinks the active one.
-func (r *receiver) selectUplink() {
-	var best *uplink
+// findBestUplink returns the first of the best uplinks other than excluded, or nil.
+func (r *receiver) findBestUplink(excluded *uplink) (best *uplink) {
 	for _, candidate := range r.uplinks {
-		if best == nil || candidate.computeScore() > best.computeScore() {
+		if candidate != excluded && (best == nil || candidate.computeScore() > best.computeScore()) {
 			best = candidate
 		}
 	}
-	best = r.confirmSwitch(best)
+	return best
+}
+
+func (r *receiver) selectUplink() {
+	best := r.confirmSwitch(r.findBestUplink(nil))
+	r.node.standby.Store(r.findBestUplink(best))
 	if previous := r.node.active.Swap(best); previous != best && best != nil {
 		r.node.switchCount.Add(1)
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)

@@ -16,6 +16,9 @@ type Measurement struct {
 	// RoundTrip is the base delay plus the delay of the fastest inbound path.
 	RoundTrip time.Duration
 	LossRate  float64
+	// IsInboundOnly means that the path is down and the opposite one still delivers, with InboundRawDelay.
+	IsInboundOnly   bool
+	InboundRawDelay wire.Timestamp
 	// SentBytes and ReceivedBytes are cumulative and include IP and UDP headers.
 	SentBytes, ReceivedBytes uint64
 }
@@ -33,16 +36,23 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			roundTrip = current.delay.roundTrip
 		}
 		measurements = append(measurements, Measurement{
-			Provider:      current.provider,
-			Quality:       l.getConfirmedQuality(now, current),
-			RawDelay:      current.delay.getBase(),
-			RoundTrip:     roundTrip,
-			LossRate:      max(current.loss.rate, 0),
-			SentBytes:     current.sentBytes,
-			ReceivedBytes: current.receivedBytes,
+			Provider:        current.provider,
+			Quality:         l.getConfirmedQuality(now, current),
+			RawDelay:        current.delay.getBase(),
+			RoundTrip:       roundTrip,
+			LossRate:        max(current.loss.rate, 0),
+			IsInboundOnly:   current.isInboundOnly(now),
+			InboundRawDelay: current.inbound.getRawDelay(),
+			SentBytes:       current.sentBytes,
+			ReceivedBytes:   current.receivedBytes,
 		})
 	}
 	return measurements
+}
+
+// isInboundOnly ignores the datagrams that were in flight when both directions failed.
+func (p *path) isInboundOnly(now time.Duration) bool {
+	return !p.liveness.isAlive && p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
 }
 
 func (l *Link) getConfirmedQuality(now time.Duration, p *path) Quality {

@@ -50,7 +50,7 @@ func (a *aggregate) setRoutes(routes *failover.Choice, class *policy.Class) egre
 	for index := range planned {
 		planned[index] = routes.Routes[index].Planned
 	}
-	choice := &egressChoice{a, routes, a.SetRoutes(planned, class.Service == wire.ServiceBulk)}
+	choice := &egressChoice{aggregate: a, routes: routes, limits: a.SetRoutes(planned, class.Service == wire.ServiceBulk)}
 	a.choice.Store(choice)
 	return *choice
 }

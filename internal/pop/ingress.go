@@ -39,24 +39,32 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 	if reason != drop.None {
 		return reason
 	}
-	treatment := getTreatment(packet.class.Service, packet.class.Copies)
-	if treatment != record.Treatment && w.replies.allow(w.Now(), replyKey{replyFlowHint, uint32(source.id), packet.flowLabel}) {
-		w.sendSiteMessage(source, wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: treatment}, nil)
-	}
 	// A drain may be complete before the edge's next probe would tell it to leave.
 	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
 		w.sendAccessStatus(source)
 	}
-	return w.forwardPacket(source, &packet, treatment)
+	return w.forwardPacket(source, &packet, record.Treatment)
 }
 
-// forwardPacket is the part of the ingress that edges and WireGuard routers share.
-func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, treatment wire.Treatment) drop.Reason {
+// forwardPacket is the part of the ingress that edges and WireGuard routers share. received is
+// the treatment that the site has given the packet.
+func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, received wire.Treatment) drop.Reason {
+	treatment := getTreatment(packet.class.Service, packet.class.Copies)
 	source.recordPacket(w.Now())
 	if !w.applySiteRate(source, packet) {
 		return drop.RateLimit
 	}
 	egress, ok := w.selectEgress(packet)
+	hint := wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: treatment}
+	if w.shouldDivert(source, egress, packet.class) {
+		hint.Treatment |= wire.TreatmentDiverted
+	}
+	if hint.Treatment != received && w.replies.allow(w.Now(), replyKey{replyFlowHint, uint32(source.id), packet.flowLabel}) {
+		w.sendSiteMessage(source, hint, nil)
+	}
+	if received&wire.TreatmentDiverted != 0 {
+		return drop.None
+	}
 	if !ok {
 		return drop.NotReady
 	}

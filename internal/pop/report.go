@@ -67,11 +67,12 @@ func (n *Node) BuildReport() *controlv1.Report {
 	defer n.reporter.mutex.Unlock()
 	now, config := n.mesh.Now(), n.snapshot.Load()
 	report := &controlv1.Report{
-		Pop:        uint32(n.id),
-		BootId:     n.mesh.BootID(),
-		Generation: config.generation,
-		Revision:   config.revision,
-		Paths:      &controlv1.PathColumns{},
+		Pop:          uint32(n.id),
+		BootId:       n.mesh.BootID(),
+		Generation:   config.generation,
+		Revision:     config.revision,
+		Paths:        &controlv1.PathColumns{},
+		InboundPaths: &controlv1.PathColumns{},
 	}
 	if table := n.routes.Load(); table != nil {
 		report.Epoch = uint64(table.Epoch)
@@ -116,8 +117,7 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 
 func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
 	measurements, bootID := n.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
-	columns := report.Paths
-	var listed link.ProviderSet
+	isReachable := false
 	for _, path := range measurements {
 		rates := &n.pathRates[path.Provider]
 		sentBps := 8 * rates.sent.measure(now, path.SentBytes)
@@ -127,22 +127,34 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 		if state == controlv1.PathState_PATH_STATE_DOWN {
 			continue
 		}
-		listed.Add(path.Provider)
-		columns.States = append(columns.States, state)
-		columns.RawDelaysUs = append(columns.RawDelaysUs, uint32(path.RawDelay))
-		columns.RoundTripsUs = append(columns.RoundTripsUs, uint32(path.RoundTrip.Microseconds()))
-		columns.LossPermille = append(columns.LossPermille, uint32(1000*path.LossRate))
+		isReachable = true
+		n.appendPath(report.Paths, bootID, state, path)
 		if capacityBps := capacities.GetPathCapacity(n.capacity, path.Provider); sentBps >= minReportedLoadBps || capacityBps > 0 {
 			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
 				Peer: uint32(n.id), Provider: uint32(path.Provider), SentBps: sentBps, MeasuredCapacityBps: capacityBps,
 			})
 		}
 	}
-	if listed != 0 {
+	for _, path := range measurements {
+		if path.IsInboundOnly && !isReachable {
+			// Nothing measures its loss or datagram size, so it is a last resort.
+			inbound := link.Measurement{Provider: path.Provider, RawDelay: path.InboundRawDelay, RoundTrip: path.RoundTrip}
+			n.appendPath(report.InboundPaths, bootID, controlv1.PathState_PATH_STATE_DEGRADED, inbound)
+		}
+	}
+}
+
+func (n *neighbor) appendPath(columns *controlv1.PathColumns, bootID uint32, state controlv1.PathState, path link.Measurement) {
+	if count := len(columns.Peers); count == 0 || columns.Peers[count-1] != uint32(n.id) {
 		columns.Peers = append(columns.Peers, uint32(n.id))
 		columns.PeerBootIds = append(columns.PeerBootIds, bootID)
-		columns.ProviderMasks = append(columns.ProviderMasks, uint32(listed))
+		columns.ProviderMasks = append(columns.ProviderMasks, 0)
 	}
+	columns.ProviderMasks[len(columns.Peers)-1] |= 1 << path.Provider
+	columns.States = append(columns.States, state)
+	columns.RawDelaysUs = append(columns.RawDelaysUs, uint32(path.RawDelay))
+	columns.RoundTripsUs = append(columns.RoundTripsUs, uint32(path.RoundTrip.Microseconds()))
+	columns.LossPermille = append(columns.LossPermille, uint32(1000*path.LossRate))
 }
 
 func (n *neighbor) reportDemands(report *controlv1.Report) {

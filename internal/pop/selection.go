@@ -20,6 +20,8 @@ type egressChoice struct {
 	routes    *failover.Choice
 	// limits is parallel to routes.Routes.
 	limits *qos.Routes
+	// state grades the whole way to the destination site.
+	state failover.State
 }
 
 // selectEgress returns the destination site's first PoP that works and is not drained, or else the
@@ -30,21 +32,24 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 	if !isMoving || w.Now()-move.startedAt >= wire.MoveOverlap {
 		move = siteMove{previous: site.PoPs, candidates: site.PoPs}
 	}
-	const maxScore = 2*int(failover.Working) + 1
+	const maxScore = 4*int(failover.Working) + 3
 	bestScore := -1
 	for _, id := range move.candidates {
 		var assignedAt time.Duration
 		if !slices.Contains(move.previous, id) {
 			assignedAt = move.startedAt
 		}
-		candidate, state, ok := w.evaluateEgress(packet, id, assignedAt)
+		candidate, isRefuted, ok := w.evaluateEgress(packet, id, assignedAt)
 		if !ok {
 			continue
 		}
-		score := 2*int(state) + 1
+		score := 4*int(candidate.state) + 1
 		if entry := w.config.findPoP(id); entry == nil || entry.endpoint.GetDrained() {
 			// A drain must not wait for the other PoP's hold-down.
-			score = 2 * int(min(state, failover.Recovering))
+			score = 4 * int(min(candidate.state, failover.Recovering))
+		}
+		if !isRefuted {
+			score += 2
 		}
 		if score > bestScore {
 			best, bestScore = candidate, score
@@ -57,21 +62,40 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 }
 
 // evaluateEgress grades the whole way to the destination site through the PoP id. assignedAt is 0
-// unless the site has just been assigned to that PoP.
-func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID, assignedAt time.Duration) (egressChoice, failover.State, bool) {
+// unless the site has just been assigned to that PoP. A route without replies may still work one way,
+// so isRefuted means that the egress or the controller has confirmed the failure.
+func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID, assignedAt time.Duration) (choice egressChoice, isRefuted, ok bool) {
 	if id == w.node.id {
-		return egressChoice{}, convertQuality(w.node.sites.find(packet.destination.ID).getQuality()), true
+		choice.state = convertQuality(w.node.sites.find(packet.destination.ID).getQuality())
+		return choice, choice.state == failover.Failed, true
 	}
 	egress := w.config.findNeighbor(id)
-	choice := w.selectRoutes(egress, packet.class)
+	choice = w.selectRoutes(egress, packet.class)
 	if choice.routes == nil || egress.peer.CurrentSession() == nil {
-		return choice, failover.Failed, false
+		return choice, true, false
 	}
 	doubtedAt := assignedAt
 	if connectedAt := max(egress.peer.ConnectedAt(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
-	return choice, min(choice.routes.State, w.node.tracker.GetSiteState(w.Now(), id, packet.destination.ID, doubtedAt)), true
+	siteState := w.node.tracker.GetSiteState(w.Now(), id, packet.destination.ID, doubtedAt)
+	isRefuted = siteState == failover.Failed || choice.routes.State <= failover.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, id)
+	if !isRefuted {
+		choice.state = min(choice.routes.State, siteState)
+	}
+	return choice, isRefuted, true
+}
+
+// shouldDivert reports whether the source site's other PoP may reach a destination that this one does not.
+// That needs a split in the backbone between the two, or this PoP would have a route through the other.
+func (w *worker) shouldDivert(source *attachedSite, egress egressChoice, class *policy.Class) bool {
+	if egress.state > failover.Unconfirmed || source.peer == nil || !w.node.isReadyAt(w.Now()) {
+		return false
+	}
+	return slices.ContainsFunc(w.config.policy.Site(source.id).PoPs, func(id wire.PoPID) bool {
+		other := w.selectRoutes(w.config.findNeighbor(id), class)
+		return other.routes != nil && other.routes.State <= failover.Unconfirmed
+	})
 }
 
 // selectRoutes returns the zero value if egress is nil or the PoP has no routes.

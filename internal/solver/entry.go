@@ -19,8 +19,13 @@ func (s *solution) buildTable(search *searcher, source int) *route.Table {
 		TransitPoPs: s.transitPoPs,
 	}
 	for target := range s.popCount {
-		if target != source {
-			table.Entries = s.appendEntries(table.Entries, search, &s.pairs[source*s.popCount+target])
+		if target == source {
+			continue
+		}
+		p := &s.pairs[source*s.popCount+target]
+		table.Entries = s.appendEntries(table.Entries, search, p)
+		if p.shortest.isEmpty() {
+			table.UnreachablePoPs = append(table.UnreachablePoPs, s.PoPs[target].ID)
 		}
 	}
 	return table

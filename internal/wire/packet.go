@@ -9,6 +9,9 @@ const (
 	TreatmentExpedited Treatment = 1 << iota
 	// TreatmentDuplicated packets travel on two providers and carry a 48-bit sequence number.
 	TreatmentDuplicated
+	// TreatmentDiverted packets are forwarded by the site's standby PoP. The active PoP gets a copy
+	// with this flag, which it only checks.
+	TreatmentDiverted
 )
 
 // HeaderSize returns the number of bytes before the packet in a RecordPacket.

@@ -42,18 +42,23 @@ type peerState struct {
 	bootID uint32
 	// hasNewSamples is set until the delay filters have seen the samples of the latest report.
 	hasNewSamples bool
-	status        peerStatus
-	samples       [wire.MaxProviders]delaySample
-	filters       [wire.MaxProviders]delayFilter
+	// Unless isListed in the sender's report, the paths have the receiverStates of the receiver's.
+	isListed       bool
+	receiverStates pathStateSet
+	status         peerStatus
+	samples        [wire.MaxProviders]delaySample
+	filters        [wire.MaxProviders]delayFilter
 }
 
 // peerStatus is the part of a report whose change needs new routes at once.
 type peerStatus struct {
-	states      [wire.MaxProviders]solver.PathState
+	states      pathStateSet
 	measuredBps [wire.MaxProviders]uint64
 }
 
-func (s *peerStatus) isReachable() bool { return s.states != [wire.MaxProviders]solver.PathState{} }
+type pathStateSet [wire.MaxProviders]solver.PathState
+
+func (s *peerStatus) isReachable() bool { return s.states != pathStateSet{} }
 
 type delaySample struct{ rawMicros, roundTripMicros uint32 }
 

@@ -1,7 +1,9 @@
 package linkstate
 
 import (
+	"errors"
 	"fmt"
+	"iter"
 	"math/bits"
 	"time"
 
@@ -23,7 +25,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 	if from < 0 {
 		return false, fmt.Errorf("PoP %d is not configured", report.GetPop())
 	}
-	if err := validateColumns(report.GetPaths()); err != nil {
+	if err := errors.Join(validateColumns("paths", report.GetPaths()), validateColumns("inbound_paths", report.GetInboundPaths())); err != nil {
 		return false, err
 	}
 	pop := d.pops[from]
@@ -41,16 +43,20 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 	}
 	for to, status := range statuses {
 		peer := &pop.peers[to]
+		if peer.isListed = status.isReachable(); !peer.isListed && d.pops[to].isReporting(receivedAt) {
+			status.states = peer.receiverStates
+		}
 		if peer.status.isReachable() && !status.isReachable() {
 			d.pops[to].lostAt = receivedAt
 		}
 		hasChanged = hasChanged || peer.status != status
 		peer.status = status
 	}
+	hasChanged = d.storeInboundPaths(from, report.GetInboundPaths()) || hasChanged
 	return pop.updatePorts(report.Ports) || hasChanged, nil
 }
 
-func validateColumns(columns *controlv1.PathColumns) error {
+func validateColumns(fieldName string, columns *controlv1.PathColumns) error {
 	peerCount, pathCount := len(columns.GetPeers()), 0
 	for _, mask := range columns.GetProviderMasks() {
 		pathCount += bits.OnesCount32(mask)
@@ -66,33 +72,75 @@ func validateColumns(columns *controlv1.PathColumns) error {
 		{"round_trips_us", len(columns.GetRoundTripsUs()), pathCount},
 	} {
 		if column.length != column.expectedLength {
-			return fmt.Errorf("paths.%s has %d elements, expected %d", column.name, column.length, column.expectedLength)
+			return fmt.Errorf("%s.%s has %d elements, expected %d", fieldName, column.name, column.length, column.expectedLength)
 		}
 	}
 	return nil
 }
 
+// pathRow is one path of a controlv1.PathColumns.
+type pathRow struct {
+	peerIndex, provider int
+	peerBootID          uint32
+	state               solver.PathState
+	sample              delaySample
+}
+
+// iterateRows yields the paths between the reporter and known peers, on known providers.
+func (d *Database) iterateRows(reporter int, columns *controlv1.PathColumns) iter.Seq[pathRow] {
+	return func(yield func(pathRow) bool) {
+		row := 0
+		for peerRow, id := range columns.GetPeers() {
+			peer := d.findPoP(id)
+			for mask := columns.ProviderMasks[peerRow]; mask != 0; mask, row = mask&(mask-1), row+1 {
+				provider, sample := bits.TrailingZeros32(mask), delaySample{columns.RawDelaysUs[row], columns.RoundTripsUs[row]}
+				if peer >= 0 && peer != reporter && provider < d.declared.ProviderCount &&
+					!yield(pathRow{peer, provider, columns.PeerBootIds[peerRow], pathStates[columns.States[row]], sample}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *peerState) storeSample(receiverBootID uint32, row pathRow) {
+	if p.bootID != receiverBootID {
+		clear(p.filters[:])
+	}
+	p.bootID, p.hasNewSamples, p.samples[row.provider] = receiverBootID, true, row.sample
+}
+
 // storeSamples returns the path states, by peer index.
 func (d *Database) storeSamples(from int, columns *controlv1.PathColumns) []peerStatus {
 	statuses := make([]peerStatus, len(d.pops))
-	row := 0
-	for peerRow, id := range columns.GetPeers() {
-		to := d.findPoP(id)
-		for mask := columns.ProviderMasks[peerRow]; mask != 0; mask, row = mask&(mask-1), row+1 {
-			provider := bits.TrailingZeros32(mask)
-			if to < 0 || to == from || provider >= d.declared.ProviderCount {
-				continue
-			}
-			peer := &d.pops[from].peers[to]
-			if peer.bootID != columns.PeerBootIds[peerRow] {
-				clear(peer.filters[:])
-			}
-			peer.bootID, peer.hasNewSamples = columns.PeerBootIds[peerRow], true
-			peer.samples[provider] = delaySample{columns.RawDelaysUs[row], columns.RoundTripsUs[row]}
-			statuses[to].states[provider] = pathStates[columns.States[row]]
-		}
+	for row := range d.iterateRows(from, columns) {
+		d.pops[from].peers[row.peerIndex].storeSample(row.peerBootID, row)
+		statuses[row.peerIndex].states[row.provider] = row.state
 	}
 	return statuses
+}
+
+// storeInboundPaths takes the receiver's measurements of the paths whose sender gets no
+// acknowledgement, because nothing from the receiver reaches it.
+func (d *Database) storeInboundPaths(to int, columns *controlv1.PathColumns) (hasChanged bool) {
+	states := make([]pathStateSet, len(d.pops))
+	for row := range d.iterateRows(to, columns) {
+		sender := d.pops[row.peerIndex]
+		if sender.bootID != row.peerBootID {
+			continue
+		}
+		states[row.peerIndex][row.provider] = row.state
+		if peer := &sender.peers[to]; !peer.isListed {
+			peer.storeSample(d.pops[to].bootID, row)
+		}
+	}
+	for from, sender := range d.pops {
+		peer := &sender.peers[to]
+		if peer.receiverStates = states[from]; !peer.isListed && peer.status.states != peer.receiverStates {
+			peer.status.states, hasChanged = peer.receiverStates, true
+		}
+	}
+	return hasChanged
 }
 
 func (p *popState) updatePorts(reports []*controlv1.PortReport) (hasChanged bool) {

@@ -95,7 +95,9 @@ func (d *Database) applyPortFailures(topology *solver.Topology, now time.Time) {
 				continue
 			}
 			for peer := range d.pops {
-				setPathsDown(topology, index, peer, 1<<provider)
+				if pop.peers[peer].isListed { // Otherwise the receiver has measured the path.
+					setPathsDown(topology, index, peer, 1<<provider)
+				}
 				if topology.PoPs[peer].Headless || now.Sub(port.downSince) < portConfirmationTime {
 					setPathsDown(topology, peer, index, 1<<provider)
 				}

@@ -32,12 +32,14 @@ type Snapshot struct {
 // GetPoPState returns the state of the PoP at index.
 func (s *Snapshot) GetPoPState(index int) vasterlinev1.PopStatus_State {
 	isHeadless := s.Topology.PoPs[index].Headless
-	isReachable := len(s.PoPs) == 1 && !isHeadless
-	for peer := 0; peer < len(s.PoPs) && !isReachable; peer++ {
+	var canSend, canReceive bool
+	for peer := 0; peer < len(s.PoPs) && (!canSend || !canReceive); peer++ {
 		for provider := range s.Topology.ProviderCount {
-			isReachable = isReachable || s.Topology.Path(peer, index, provider).State != solver.PathDown
+			canSend = canSend || s.Topology.Path(index, peer, provider).State != solver.PathDown
+			canReceive = canReceive || s.Topology.Path(peer, index, provider).State != solver.PathDown
 		}
 	}
+	isReachable := canSend && canReceive || len(s.PoPs) == 1 && !isHeadless
 	switch {
 	case isReachable && isHeadless:
 		return vasterlinev1.PopStatus_HEADLESS

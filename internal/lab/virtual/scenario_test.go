@@ -191,7 +191,9 @@ func (p *player) addFault(added *underlay.Fault) (undo func()) {
 		p.input.FaultSets = append(p.input.FaultSets, set)
 	}
 	setFaults(append(p.network.faults, added))
-	return func() { setFaults(slices.DeleteFunc(p.network.faults, func(f *underlay.Fault) bool { return f == added })) }
+	return func() {
+		setFaults(slices.DeleteFunc(p.network.faults, func(f *underlay.Fault) bool { return f == added }))
+	}
 }
 
 // interruptPoP kills or pauses a PoP, unless another event already has.

@@ -86,12 +86,15 @@ type Report struct {
 	PathLoads  []*PathLoad   `protobuf:"bytes,7,rep,name=path_loads,json=pathLoads,proto3" json:"path_loads,omitempty"`
 	Ports      []*PortReport `protobuf:"bytes,8,rep,name=ports,proto3" json:"ports,omitempty"`
 	Demands    []*Demand     `protobuf:"bytes,9,rep,name=demands,proto3" json:"demands,omitempty"`
-	// Ingress, transit and egress. A drained PoP is safe to stop at 0.
+	// Ingress, transit and egress. It is 0 only after 2 s without a packet.
 	CustomerPacketsPerSecond uint64 `protobuf:"varint,10,opt,name=customer_packets_per_second,json=customerPacketsPerSecond,proto3" json:"customer_packets_per_second,omitempty"`
 	// IDs of the sites that have a working session with this PoP.
 	ConnectedSites []uint32 `protobuf:"varint,11,rep,packed,name=connected_sites,json=connectedSites,proto3" json:"connected_sites,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Working paths from the peers that are not in `paths`. Their senders may get no acknowledgement.
+	// Each has its latest delay, and the last round trip that was measured.
+	InboundPaths  *PathColumns `protobuf:"bytes,15,opt,name=inbound_paths,json=inboundPaths,proto3" json:"inbound_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -197,6 +200,13 @@ func (x *Report) GetCustomerPacketsPerSecond() uint64 {
 func (x *Report) GetConnectedSites() []uint32 {
 	if x != nil {
 		return x.ConnectedSites
+	}
+	return nil
+}
+
+func (x *Report) GetInboundPaths() *PathColumns {
+	if x != nil {
+		return x.InboundPaths
 	}
 	return nil
 }
@@ -533,7 +543,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xd9\x03\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xa2\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -549,7 +559,8 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\ademands\x18\t \x03(\v2\x1d.vasterline.control.v1.DemandR\ademands\x12=\n" +
 	"\x1bcustomer_packets_per_second\x18\n" +
 	" \x01(\x04R\x18customerPacketsPerSecond\x12'\n" +
-	"\x0fconnected_sites\x18\v \x03(\rR\x0econnectedSites\"\x97\x02\n" +
+	"\x0fconnected_sites\x18\v \x03(\rR\x0econnectedSites\x12G\n" +
+	"\rinbound_paths\x18\x0f \x01(\v2\".vasterline.control.v1.PathColumnsR\finboundPaths\"\x97\x02\n" +
 	"\vPathColumns\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\rR\x05peers\x12\"\n" +
 	"\rpeer_boot_ids\x18\x02 \x03(\aR\vpeerBootIds\x12%\n" +
@@ -610,12 +621,13 @@ var file_vasterline_control_v1_report_proto_depIdxs = []int32{
 	3, // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
 	4, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
 	5, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
-	0, // 4: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
+	0, // 5: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_report_proto_init() }
