@@ -33,6 +33,8 @@ const (
 	reorderWindow = 256
 	// maxFirstFlightPackets covers the server's part of a TLS handshake.
 	maxFirstFlightPackets = 6
+	// maxAmplification is QUIC's limit on the bytes sent to an unvalidated address per byte received from it.
+	maxAmplification = 3
 )
 
 // header precedes each QUIC packet. It is not authenticated, so it decides only which paths carry
@@ -94,6 +96,10 @@ type association struct {
 	redundancyEnd time.Time
 	// firstFlight holds what the accepting side has sent before the dialer has requested a path.
 	firstFlight [][]byte
+	// Until isEstablished, sendCredits holds the bytes that each path may still carry. QUIC sees one
+	// address, so its own limit would let a sender direct copies at 16 forged ones.
+	isEstablished bool
+	sendCredits   [maxPaths]int
 
 	sendPath           uint8
 	sent, acknowledged uint16
@@ -118,6 +124,12 @@ func newAssociation(id uint64, dialerPaths []path) *association {
 
 func (a *association) Network() string { return "multipath" }
 func (a *association) String() string  { return strconv.FormatUint(a.id, 16) }
+
+func (a *association) markEstablished() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isEstablished = true
+}
 
 func (a *association) enableRedundancy(end time.Time) {
 	a.mutex.Lock()
@@ -145,7 +157,7 @@ func (a *association) encodePacket(packet []byte, now time.Time) []udpio.Message
 	var messages []udpio.Message
 	for index, path := range a.paths {
 		if path.remote.IsValid() && (useAllPaths || index == int(a.sendPath)) {
-			messages = append(messages, a.newMessage(uint8(index), packet))
+			messages = a.appendMessage(messages, uint8(index), packet)
 		}
 	}
 	return messages
@@ -158,23 +170,33 @@ func (a *association) isAcknowledgementOverdue(now time.Time) bool {
 	return now.Sub(oldestSendTime) > a.minRoundTrip+maxAcknowledgementDelay && now.Sub(a.progressTime) > progressTimeout
 }
 
-func (a *association) newMessage(pathIndex uint8, packet []byte) udpio.Message {
+func (a *association) appendMessage(messages []udpio.Message, pathIndex uint8, packet []byte) []udpio.Message {
+	if !a.isDialer && !a.isEstablished {
+		if a.sendCredits[pathIndex] < len(packet) {
+			return messages
+		}
+		a.sendCredits[pathIndex] -= len(packet)
+	}
 	data := encodeDatagram(header{a.id, pathIndex, a.receivePath, a.sent, a.received}, packet)
-	return udpio.Message{Data: data, SegmentSize: len(data), Remote: a.paths[pathIndex].remote, AddressIndex: a.paths[pathIndex].portIndex}
+	return append(messages, udpio.Message{Data: data, SegmentSize: len(data), Remote: a.paths[pathIndex].remote, AddressIndex: a.paths[pathIndex].portIndex})
 }
 
 // learnPath records the source of a datagram. For a new path it returns the first flight, which
 // went only to the paths known then: the fastest one, which may work in one direction only.
-func (a *association) learnPath(pathIndex uint8, source path) (messages []udpio.Message) {
+func (a *association) learnPath(pathIndex uint8, source path, packetSize int) (messages []udpio.Message) {
 	if a.isDialer {
 		return nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if a.paths[pathIndex] != source {
+		a.sendCredits[pathIndex] = 0
+	}
+	a.sendCredits[pathIndex] += maxAmplification * packetSize
 	isNew := !a.paths[pathIndex].remote.IsValid()
 	if a.paths[pathIndex] = source; isNew {
 		for _, packet := range a.firstFlight {
-			messages = append(messages, a.newMessage(pathIndex, packet))
+			messages = a.appendMessage(messages, pathIndex, packet)
 		}
 	}
 	return messages

@@ -33,6 +33,8 @@ func (e *Endpoint) startListeners() error {
 		for {
 			connection, err := quicListener.Accept(e.ctx)
 			if err != nil {
+				// A read error closes QUIC's transport for good. The listeners must fail too, so that the node exits.
+				e.cancelContext()
 				return
 			}
 			e.trackConnection(connection, e.packetConn.retainAssociation(connection.RemoteAddr().(*association)))

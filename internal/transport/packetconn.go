@@ -34,6 +34,7 @@ func newPacketConn(sockets udpio.Conn) *packetConn {
 
 // retainAssociation exempts a from eviction until release is called.
 func (c *packetConn) retainAssociation(a *association) (release func()) {
+	a.markEstablished()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.established[a.id] = a
@@ -74,7 +75,7 @@ func (c *packetConn) ReadFrom(buffer []byte) (n int, address net.Addr, err error
 		c.receivedBytes.Add(uint64(len(message.Data)))
 		if h, packet, ok := parseDatagram(message.Data); ok {
 			a := c.findOrCreateAssociation(h.associationID)
-			c.sendMessages(a.learnPath(h.pathIndex, path{message.AddressIndex, message.Remote}))
+			c.sendMessages(a.learnPath(h.pathIndex, path{message.AddressIndex, message.Remote}, len(packet)))
 			if a.acceptPacket(h, packet, time.Now()) {
 				return copy(buffer, packet), a, nil
 			}

@@ -140,11 +140,15 @@ func (e *Endpoint) trackConnection(connection *quic.Conn, release func()) {
 	})
 }
 
+func (e *Endpoint) cancelContext() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.cancel()
+}
+
 // Close closes every connection, which notifies its peer, and then the listeners and sockets.
 func (e *Endpoint) Close() error {
-	e.mutex.Lock()
-	e.cancel()
-	e.mutex.Unlock()
+	e.cancelContext()
 	e.goroutines.Wait()
 	return errors.Join(e.packetConn.Close(), e.quic.Close())
 }

@@ -159,6 +159,41 @@ func TestOnlySilentPeersTimeOut(t *testing.T) {
 	})
 }
 
+// Provider 1 truncates the client's packets to one byte, and no reply reaches the client.
+func TestUnvalidatedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t)
+		var receivedBytes, sentBytes [4]atomic.Int64
+		network.setFault(func(d *memnet.Datagram) bool {
+			if !isToServer(d) {
+				sentBytes[getProvider(d)].Add(int64(len(d.Data)))
+				return true
+			}
+			if h, packet, _ := parseDatagram(d.Data); getProvider(d) == 1 {
+				d.Data = encodeDatagram(h, packet[:1])
+			}
+			receivedBytes[getProvider(d)].Add(int64(len(d.Data)))
+			return false
+		})
+		network.createEndpoint(pki.RoleController, serverID)
+		_, err := network.dialServer(network.createEndpoint(pki.RolePoP, 2), ProtocolPoP, serverID)
+		require.ErrorContains(t, err, "timeout")
+		require.NotZero(t, sentBytes[0].Load())
+		for provider := range sentBytes {
+			assert.LessOrEqual(t, sentBytes[provider].Load(), 3*receivedBytes[provider].Load(), "provider %d", provider)
+		}
+	})
+}
+
+func TestSocketFailureEndsTheListeners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestNetwork(t).createEndpoint(pki.RoleController, serverID)
+		require.NoError(t, server.packetConn.Close())
+		_, err := server.Listen(ProtocolRaft).Accept()
+		assert.ErrorIs(t, err, net.ErrClosed)
+	})
+}
+
 func TestPendingAssociationsAreBounded(t *testing.T) {
 	conn := newPacketConn(nil)
 	established := conn.findOrCreateAssociation(0)
