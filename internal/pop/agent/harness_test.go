@@ -151,6 +151,7 @@ func (c *testCluster) startProcess(endpoint *transport.Endpoint, run func(contex
 
 type testReplica struct {
 	*publisher.Publisher
+	stop           func()
 	reportCount    atomic.Int64
 	lastReport     atomic.Pointer[controlv1.Report]
 	installedTable atomic.Pointer[route.Table]
@@ -172,7 +173,7 @@ func (c *testCluster) addReplica() *testReplica {
 	replica.Publisher = publisher.New(publisher.Options{
 		Authority: c.authority, Config: c, FindPoP: c.findPoP, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
 	})
-	c.startProcess(endpoint, func(ctx context.Context) {
+	replica.stop = c.startProcess(endpoint, func(ctx context.Context) {
 		assert.NoError(c.t, replica.Serve(ctx, endpoint.Listen(transport.ProtocolPoP)))
 	})
 	c.mutex.Lock()
@@ -186,6 +187,7 @@ type testPoP struct {
 	*testNode
 	dataDirectory, credentialsDirectory string
 	agent                               *Agent
+	endpoint                            *transport.Endpoint
 	stop                                func()
 }
 
@@ -211,7 +213,7 @@ func (c *testCluster) startPoP(pop *testPoP) *testPoP {
 		Node: pop.testNode, Enrollment: enrollment, Credentials: credentials, Dial: endpoint.Dial,
 		DataDirectory: pop.dataDirectory, CredentialsDirectory: pop.credentialsDirectory, Logger: slog.New(slog.DiscardHandler),
 	})
-	pop.stop = c.startProcess(endpoint, pop.agent.Run)
+	pop.endpoint, pop.stop = endpoint, c.startProcess(endpoint, pop.agent.Run)
 	return pop
 }
 
