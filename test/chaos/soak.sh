@@ -44,6 +44,8 @@ print_sample() {
 	local node=$1 address metrics disk_kb
 	address=$(sed -n 's/^metrics_listen: //p' "$node/config.yaml")
 	metrics=$(curl --silent --fail --noproxy '*' --max-time 1 "http://$address/metrics") || return 0
+	# A compaction has two copies of the log for a moment. A copy that stays is still counted.
+	if compgen -G "$node/data/.raft.log*" >/dev/null; then sleep 2; fi
 	disk_kb=$(du -sk "$node/data" | cut -f1) || return 0
 	awk -v OFS='\t' -v time_s=$SECONDS -v node="${node##*/}" -v disk_kb="$disk_kb" '{ value[$1] = $2 } END {
 		print time_s, node, int(value["process_resident_memory_bytes"] / 1024), value["go_goroutines"],

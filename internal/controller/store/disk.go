@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
+
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
 const (
@@ -53,6 +55,16 @@ type diskBatch struct {
 	isMarkerDirty bool
 }
 
+// findSnapshot saves reading the snapshot back from the memory storage, which would copy it.
+func (b diskBatch) findSnapshot(index uint64) *raftpb.Snapshot {
+	for _, message := range b.messages {
+		if message.GetSnapshot().GetMetadata().GetIndex() == index {
+			return message.Snapshot
+		}
+	}
+	return b.compaction
+}
+
 // openDisk locks the data directory and loads the marker and the valid prefix of the log.
 // It does not modify the log: rewriteLog must precede the first storeBatch.
 func openDisk(directories Directories) (_ *disk, _ marker, err error) {
@@ -88,21 +100,8 @@ func openDisk(directories Directories) (_ *disk, _ marker, err error) {
 	if err := d.loadLog(); err != nil {
 		return nil, marker{}, fmt.Errorf("read %s: %w", d.getLogPath(), err)
 	}
-	return d, stored, syncDirectories(
-		directories.Credentials, filepath.Join(directories.Credentials, ".."), filepath.Join(directories.Data, ".."))
-}
-
-func syncDirectories(paths ...string) error {
-	for _, path := range paths {
-		directory, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d, stored, errors.Join(statefile.Sync(directories.Credentials),
+		statefile.Sync(filepath.Join(directories.Credentials, "..")), statefile.Sync(filepath.Join(directories.Data, "..")))
 }
 
 func (d *disk) close() {
@@ -194,7 +193,7 @@ func (d *disk) storeBatch(batch diskBatch) error {
 		return err
 	}
 	if d.snapshotIndex != previousSnapshotIndex {
-		err = d.rewriteLog()
+		err = d.rewriteLog(batch.findSnapshot(d.snapshotIndex))
 	} else if err = d.writeMessages(batch.messages...); err == nil && (hasEntries || d.position != previousPosition) {
 		err = d.syncFile(d.logFile) // A new commit index alone needs no sync.
 	}
@@ -249,11 +248,10 @@ func (d *disk) getEntries(after, through uint64) ([]*raftpb.Entry, error) {
 	return d.memory.Entries(after+1, through+1, math.MaxUint64)
 }
 
-// rewriteLog atomically replaces the log file with the snapshot and the entries after it.
-func (d *disk) rewriteLog() error {
-	snapshot, snapshotErr := d.memory.Snapshot()
-	entries, entriesErr := d.getEntries(d.snapshotIndex, math.MaxUint64)
-	if err := errors.Join(snapshotErr, entriesErr, d.removeTemporaryFiles()); err != nil {
+// rewriteLog atomically replaces the log file with the current snapshot and the entries after it.
+func (d *disk) rewriteLog(snapshot *raftpb.Snapshot) error {
+	entries, err := d.getEntries(d.snapshotIndex, math.MaxUint64)
+	if err := errors.Join(err, d.removeTemporaryFiles()); err != nil {
 		return err
 	}
 	pending, err := renameio.NewPendingFile(d.getLogPath(), renameio.WithTempDir(d.directories.Data))

@@ -22,7 +22,10 @@ func (s *Store) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			s.nextResponses = append(s.nextResponses, message.Responses...)
 			message.Responses, message.From, message.To = nil, nil, nil
-			s.nextBatch.messages = append(s.nextBatch.messages, message)
+			// Storing a message that has only responses would grow the log without ever causing a compaction.
+			if len(message.Entries) > 0 || message.GetTerm() != 0 || !raft.IsEmptySnap(message.Snapshot) {
+				s.nextBatch.messages = append(s.nextBatch.messages, message)
+			}
 		case raftpb.MsgStorageApply:
 			s.scheduleEntries(message)
 		case raftpb.MsgVote:
@@ -41,7 +44,7 @@ func (s *Store) handleReady(ready raft.Ready) {
 // startDiskBatch is the group commit: it writes everything that accumulated during the previous write.
 func (s *Store) startDiskBatch() {
 	batch, responses := s.nextBatch, s.nextResponses
-	if !s.diskDeadline.IsZero() || len(batch.messages) == 0 && batch.compaction == nil && !batch.isMarkerDirty {
+	if !s.diskDeadline.IsZero() || len(batch.messages)+len(responses) == 0 && batch.compaction == nil && !batch.isMarkerDirty {
 		return
 	}
 	s.nextBatch, s.nextResponses = diskBatch{}, nil

@@ -77,7 +77,7 @@ func (s *Store) scheduleSnapshot(last *raftpb.Entry) {
 			snapshot := buildSnapshot(last.GetTerm(), last.GetIndex(), cluster, state)
 			s.postEvent(func() {
 				if last.GetIndex() > s.nextBatch.compaction.GetMetadata().GetIndex() {
-					s.nextBatch.compaction, s.snapshotSize = snapshot, len(state)
+					s.nextBatch.compaction, s.snapshotSize = snapshot, len(snapshot.Data)
 				}
 			})
 		})

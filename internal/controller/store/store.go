@@ -99,7 +99,7 @@ func (s *Store) loadState() error {
 		}
 	}
 	// The rewrite drops a torn tail, and syncs records that a killed process left in the page cache.
-	if err := s.disk.rewriteLog(); err != nil {
+	if err := s.disk.rewriteLog(snapshot); err != nil {
 		return err
 	}
 	if err := s.disk.storeBatch(diskBatch{marker: s.marker, isMarkerDirty: true}); err != nil {

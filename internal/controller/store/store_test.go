@@ -250,6 +250,17 @@ func TestCompactionBoundsTheLog(t *testing.T) {
 	})
 }
 
+func TestUnansweredPreVotesDoNotGrowTheLog(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader, followers := c.waitForLeader()
+		c.cutBothWays(leader, followers[0])
+		time.Sleep(time.Second)
+		size := len(readFile(t, c.getLogPath(followers[0])))
+		time.Sleep(time.Minute)
+		require.Len(t, readFile(t, c.getLogPath(followers[0])), size)
+	})
+}
+
 func TestCanceledRequestIsRefused(t *testing.T) {
 	runCluster(t, clusterOptions{replicaCount: 1}, func(t *testing.T, c *testCluster) {
 		ctx, cancel := context.WithCancel(t.Context())
