@@ -40,9 +40,9 @@ reached 601, 530 and 541 Mbit/s from the router and 314, 181 and 229 Mbit/s to i
 
 ## The PoP's key
 
-The PoP uses its data-plane key for WireGuard too. Noise advises one hash function per static key, and this uses two
-(SHA-256 and BLAKE2s); the protocol names and prologues separate the transcripts. A derived key would follow the
-advice, but its public half would have to be replicated, which means a second key in every PoP's identity.
+The PoP first used its data-plane key for WireGuard too, to save a second key in every PoP's identity. But the Noise
+specification allows one hash function per static key, and that made two (SHA-256 and BLAKE2s). A PoP now generates a second
+key when it joins. One that joined earlier keeps the shared key until it joins again, so that its routers keep working.
 
 ## Failover
 

@@ -94,8 +94,11 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 		return "", fmt.Errorf("pop %q has no port on provider %q", pop.Name, provider)
 	}
 	routes, err := c.listTenantRoutes(ctx, site)
-	port := pop.Ports[portIndex]
-	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, wireguard.MTU, base64.StdEncoding.EncodeToString(pop.Identity.PublicKey),
+	port, publicKey := pop.Ports[portIndex], pop.Identity.WireguardPublicKey
+	if len(publicKey) == 0 {
+		publicKey = pop.Identity.PublicKey
+	}
+	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, wireguard.MTU, base64.StdEncoding.EncodeToString(publicKey),
 		port.Address, strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 

@@ -32,6 +32,10 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 	if err := cmp.Or(t.setIdentity(key, nil), t.setIdentity(key, request.PublicKey)); err != nil {
 		return err
 	}
+	if pop := t.next.findByKey(key).GetPop(); pop != nil && len(request.WireguardPublicKey) > 0 {
+		pop.Identity.WireguardPublicKey = request.WireguardPublicKey
+		return validatePublicKey("wireguard_public_key", request.WireguardPublicKey)
+	}
 	if site := t.next.findByKey(key).GetSite(); site != nil && len(site.Pops) == 0 {
 		if site.Pops = t.next.selectNearestPops(request.PopDelaysUs); len(site.Pops) == 0 {
 			return newError(connect.CodeFailedPrecondition, "site %q has no PoPs, and no undrained PoP answered its edge", site.Name)

@@ -19,6 +19,8 @@ const (
 	maxRateMbps = 10_000_000
 	maxPriority = 7
 	maxCopies   = 2
+
+	publicKeyBytes = 32
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -56,6 +58,13 @@ func validateName(field, name string) *Error {
 func validateLength(field string, length, limit int) *Error {
 	if length > limit {
 		return newFieldError(field, "length %d exceeds the limit of %d", length, limit)
+	}
+	return nil
+}
+
+func validatePublicKey(field string, key []byte) *Error {
+	if len(key) != publicKeyBytes {
+		return newFieldError(field, "an X25519 key has %d bytes, got %d", publicKeyBytes, len(key))
 	}
 	return nil
 }

@@ -9,8 +9,6 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
-const publicKeyBytes = 32
-
 // applyOperations takes ownership of the objects in operations.
 func (t *transaction) applyOperations(operations []*vasterlinev1.Operation) *Error {
 	for index, operation := range operations {
@@ -136,12 +134,11 @@ func (t *transaction) setIdentity(key objectKey, publicKey []byte) *Error {
 		return err
 	}
 	identity := object.GetIdentity()
-	switch {
-	case len(publicKey) == 0:
+	if len(publicKey) == 0 {
 		identity = nil
-	case len(publicKey) != publicKeyBytes:
-		return newFieldError("public_key", "an X25519 key has %d bytes, got %d", publicKeyBytes, len(publicKey))
-	case !bytes.Equal(publicKey, identity.GetPublicKey()):
+	} else if err := validatePublicKey("public_key", publicKey); err != nil {
+		return err
+	} else if !bytes.Equal(publicKey, identity.GetPublicKey()) {
 		t.next.lastNodeID++
 		identity = &vasterlinev1.Identity{NodeId: t.next.lastNodeID, PublicKey: publicKey}
 	}

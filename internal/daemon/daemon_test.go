@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/nodeconfig"
+	"vasterline.dev/vasterline/internal/pki"
 )
 
 // testHost is one node's files and loopback address. The address is random so that concurrent test
@@ -115,6 +117,13 @@ func TestNodesJoinAndRunFromTheirOwnFiles(t *testing.T) {
 	pop.waitForResponse(t, "/metrics", "vasterline_pop_leader_connected 1")
 	second.waitForResponse(t, "/metrics", "vasterline_controller_connected_pops 2")
 
+	joined, err := admin.Get(t.Context(), vasterlinev1.KindPop, "lhr")
+	require.NoError(t, err)
+	wireGuardKey, err := pki.LoadNoiseKey(pop.common.CredentialsDirectory, pki.WireGuardKeyFile)
+	require.NoError(t, err)
+	assert.Equal(t, wireGuardKey.PublicKey().Bytes(), joined.GetIdentity().WireguardPublicKey)
+	assert.NotEqual(t, wireGuardKey.PublicKey().Bytes(), joined.GetIdentity().PublicKey)
+
 	site := newTestHost(t)
 	edgeConfig := &nodeconfig.Edge{Common: site.common}
 	require.NoError(t, JoinEdge(t.Context(), createJoinToken(t, admin, vasterlinev1.KindSite, "office"), site.configPath, edgeConfig))
@@ -129,6 +138,7 @@ func TestNodesJoinAndRunFromTheirOwnFiles(t *testing.T) {
 	stopSecond()
 	stopFirst()
 	stopPoP()
+	require.NoError(t, os.Remove(filepath.Join(pop.common.CredentialsDirectory, pki.WireGuardKeyFile))) // An earlier build stored none.
 	startDaemon(t, pop, &nodeconfig.PoP{}, RunPoP)
 	pop.waitForResponse(t, "/readyz", "ready")
 	pop.waitForResponse(t, "/metrics", "vasterline_pop_leader_connected 0")

@@ -90,7 +90,7 @@ func measureCandidatePoPs(ctx context.Context, token *vasterlinev1.JoinToken) (m
 // RunEdge runs an edge until ctx ends.
 func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) error {
 	return runProcess(config.Common, logOutput, func(p *process) error {
-		noiseKey, err := pki.LoadNoiseKey(config.CredentialsDirectory)
+		noiseKey, err := pki.LoadNoiseKey(config.CredentialsDirectory, pki.NoiseKeyFile)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func joinWithNoiseKey(ctx context.Context, token *vasterlinev1.JoinToken, reques
 	if err != nil {
 		return nil, err
 	}
-	return response, pki.SaveNoiseKey(directory, key)
+	return response, pki.SaveNoiseKey(directory, pki.NoiseKeyFile, key)
 }
 
 // ChooseListenAddress returns advertised if this host has its IP address. Otherwise a NAT has it,

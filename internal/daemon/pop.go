@@ -3,8 +3,12 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"crypto/ecdh"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -31,8 +35,16 @@ func JoinPoP(ctx context.Context, tokenText, configPath string, config *nodeconf
 	if err != nil {
 		return err
 	}
-	response, err := joinWithNoiseKey(ctx, token, &vasterlinev1.JoinRequest{TlsPublicKey: publicKey}, config.CredentialsDirectory)
+	wireGuardKey, err := ecdh.X25519().GenerateKey(rand.Reader)
 	if err != nil {
+		return err
+	}
+	request := &vasterlinev1.JoinRequest{TlsPublicKey: publicKey, WireguardPublicKey: wireGuardKey.PublicKey().Bytes()}
+	response, err := joinWithNoiseKey(ctx, token, request, config.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	if err := pki.SaveNoiseKey(config.CredentialsDirectory, pki.WireGuardKeyFile, wireGuardKey); err != nil {
 		return err
 	}
 	if _, err := pki.SaveCredentials(config.CredentialsDirectory, key, response.Certificate, response.CaCertificate); err != nil {
@@ -65,9 +77,13 @@ func addDeclaredPorts(config *nodeconfig.PoP, declaredPorts []*vasterlinev1.Port
 func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) error {
 	return runProcess(config.Common, logOutput, func(p *process) error {
 		credentials, credentialsErr := pki.LoadCredentials(config.CredentialsDirectory)
-		noiseKey, keyErr := pki.LoadNoiseKey(config.CredentialsDirectory)
+		noiseKey, keyErr := pki.LoadNoiseKey(config.CredentialsDirectory, pki.NoiseKeyFile)
 		enrollment, enrollmentErr := agent.LoadEnrollment(config.CredentialsDirectory)
-		if err := cmp.Or(credentialsErr, keyErr, enrollmentErr); err != nil {
+		wireGuardKey, wireGuardErr := pki.LoadNoiseKey(config.CredentialsDirectory, pki.WireGuardKeyFile)
+		if errors.Is(wireGuardErr, fs.ErrNotExist) {
+			wireGuardErr = nil // The PoP joined without one.
+		}
+		if err := cmp.Or(credentialsErr, keyErr, wireGuardErr, enrollmentErr); err != nil {
 			return err
 		}
 		dataPorts := map[string]netip.AddrPort{}
@@ -82,7 +98,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		}
 		defer endpoint.Close()
 		forwarder, err := pop.New(pop.Options{
-			ID: wire.PoPID(enrollment.PopId), PrivateKey: noiseKey, Ports: dataPorts,
+			ID: wire.PoPID(enrollment.PopId), PrivateKey: noiseKey, WireGuardKey: wireGuardKey, Ports: dataPorts,
 			WorkerCount:  cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), wire.MaxWorkers)),
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})

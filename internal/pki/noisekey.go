@@ -7,23 +7,26 @@ import (
 	"path/filepath"
 )
 
+// Files with a static X25519 key. WireGuard has its own, because Noise allows one hash function per key.
 const (
-	noiseKeyFile  = "noise.key"
-	noiseKeyBlock = "PRIVATE KEY"
+	NoiseKeyFile     = "noise.key"
+	WireGuardKeyFile = "wireguard.key"
 )
 
-// SaveNoiseKey stores the X25519 key of a PoP's or edge's data sessions in directory.
-func SaveNoiseKey(directory string, key *ecdh.PrivateKey) error {
+const noiseKeyBlock = "PRIVATE KEY"
+
+// SaveNoiseKey stores an X25519 key in directory.
+func SaveNoiseKey(directory, fileName string, key *ecdh.PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return writePEM(directory, noiseKeyFile, noiseKeyBlock, der)
+	return writePEM(directory, fileName, noiseKeyBlock, der)
 }
 
 // LoadNoiseKey reads the key that SaveNoiseKey stored.
-func LoadNoiseKey(directory string) (*ecdh.PrivateKey, error) {
-	der, err := readPEM(directory, noiseKeyFile, noiseKeyBlock)
+func LoadNoiseKey(directory, fileName string) (*ecdh.PrivateKey, error) {
+	der, err := readPEM(directory, fileName, noiseKeyBlock)
 	if err != nil {
 		return nil, err
 	}
@@ -31,5 +34,5 @@ func LoadNoiseKey(directory string) (*ecdh.PrivateKey, error) {
 	if key, ok := parsed.(*ecdh.PrivateKey); err == nil && ok {
 		return key, nil
 	}
-	return nil, fmt.Errorf("%s: expected an X25519 key in PKCS #8", filepath.Join(directory, noiseKeyFile))
+	return nil, fmt.Errorf("%s: expected an X25519 key in PKCS #8", filepath.Join(directory, fileName))
 }

@@ -80,12 +80,12 @@ func TestNoiseKeyRoundTrip(t *testing.T) {
 	directory := t.TempDir()
 	key, err := ecdh.X25519().GenerateKey(rand.Reader)
 	require.NoError(t, err)
-	require.NoError(t, SaveNoiseKey(directory, key))
-	loaded, err := LoadNoiseKey(directory)
+	require.NoError(t, SaveNoiseKey(directory, NoiseKeyFile, key))
+	loaded, err := LoadNoiseKey(directory, NoiseKeyFile)
 	require.NoError(t, err)
 	assert.True(t, key.Equal(loaded))
 
-	require.NoError(t, os.Truncate(filepath.Join(directory, noiseKeyFile), 40))
-	_, err = LoadNoiseKey(directory)
+	require.NoError(t, os.Truncate(filepath.Join(directory, NoiseKeyFile), 40))
+	_, err = LoadNoiseKey(directory, NoiseKeyFile)
 	assert.ErrorContains(t, err, "noise.key: expected a PEM block")
 }

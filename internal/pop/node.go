@@ -5,6 +5,7 @@
 package pop
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"fmt"
@@ -31,6 +32,8 @@ import (
 type Options struct {
 	ID         wire.PoPID
 	PrivateKey *ecdh.PrivateKey
+	// WireGuardKey defaults to PrivateKey.
+	WireGuardKey *ecdh.PrivateKey
 	// Ports holds the listen address of each port, by provider name.
 	Ports map[string]netip.AddrPort
 	// WorkerCount is 1 to wire.MaxWorkers.
@@ -102,7 +105,7 @@ func New(options Options) (*Node, error) {
 			return node.routers.HandleDatagram(datagram, source)
 		},
 	})
-	node.routers = wireguard.NewServer(routerHost{node}, options.PrivateKey, &node.mesh.Drops)
+	node.routers = wireguard.NewServer(routerHost{node}, cmp.Or(options.WireGuardKey, options.PrivateKey), &node.mesh.Drops)
 	for range conns {
 		added := &worker{node: node, tasks: make(chan func(), taskQueueSize)}
 		added.flows.Index = len(node.workers)

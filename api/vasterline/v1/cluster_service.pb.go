@@ -599,9 +599,11 @@ type JoinRequest struct {
 	// Replica: its api_address and addresses.
 	Replica *Replica `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`
 	// Must be random: with the token, it repeats the join.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// PoP: the X25519 key of its WireGuard tunnels.
+	WireguardPublicKey []byte `protobuf:"bytes,6,opt,name=wireguard_public_key,json=wireguardPublicKey,proto3" json:"wireguard_public_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -667,6 +669,13 @@ func (x *JoinRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetWireguardPublicKey() []byte {
+	if x != nil {
+		return x.WireguardPublicKey
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -831,7 +840,7 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\asubject\x18\x04 \x01(\v2\x18.vasterline.v1.ReferenceR\asubject\"\x15\n" +
 	"\x13ListJoinPopsRequest\"F\n" +
 	"\x14ListJoinPopsResponse\x12.\n" +
-	"\x04pops\x18\x01 \x03(\v2\x1a.vasterline.v1.PopEndpointR\x04pops\"\xb4\x02\n" +
+	"\x04pops\x18\x01 \x03(\v2\x1a.vasterline.v1.PopEndpointR\x04pops\"\xe6\x02\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12$\n" +
@@ -839,7 +848,8 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\rpop_delays_us\x18\x03 \x03(\v2+.vasterline.v1.JoinRequest.PopDelaysUsEntryR\vpopDelaysUs\x120\n" +
 	"\areplica\x18\x04 \x01(\v2\x16.vasterline.v1.ReplicaR\areplica\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\x1a>\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x120\n" +
+	"\x14wireguard_public_key\x18\x06 \x01(\fR\x12wireguardPublicKey\x1a>\n" +
 	"\x10PopDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcf\x02\n" +

@@ -290,9 +290,11 @@ type Identity struct {
 	// Unique for each join.
 	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// X25519 key of the node's Noise handshakes. Unique in the cluster.
-	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// X25519 key of a PoP's WireGuard tunnels. A PoP without one uses public_key.
+	WireguardPublicKey []byte `protobuf:"bytes,3,opt,name=wireguard_public_key,json=wireguardPublicKey,proto3" json:"wireguard_public_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -335,6 +337,13 @@ func (x *Identity) GetNodeId() uint64 {
 func (x *Identity) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Identity) GetWireguardPublicKey() []byte {
+	if x != nil {
+		return x.WireguardPublicKey
 	}
 	return nil
 }
@@ -1053,11 +1062,12 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\x04kind\".\n" +
 	"\bProvider\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\"B\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\"t\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xdd\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
+	"\x14wireguard_public_key\x18\x03 \x01(\fR\x12wireguardPublicKey\"\xdd\x01\n" +
 	"\x03Pop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x123\n" +
