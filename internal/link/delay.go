@@ -31,8 +31,8 @@ type delayEstimator struct {
 	// riseLength counts consecutive late samples. spikeLength is that of the longest recent spike.
 	riseLength, spikeLength int
 	lastSpikeAt             time.Duration
-	// roundTrip and deviation are smoothed as in RFC 6298.
-	roundTrip, deviation time.Duration
+	// roundTrip is smoothed as in RFC 6298, and so is jitter, the delay above the base.
+	roundTrip, jitter time.Duration
 }
 
 // MinRawDelay returns the lower of two raw delays, which wrap.
@@ -59,7 +59,7 @@ func (l *Link) addDelaySample(now time.Duration, acked *path, arrival wire.Provi
 	if roundTrip < 0 || arrival == wire.AnyProvider {
 		roundTrip = now - acked.confirmedAt
 	}
-	acked.delay.addSample(now, rawDelay, roundTrip, l.getLatenessSlack(now))
+	acked.delay.addSample(now, rawDelay, roundTrip, l.getStallAllowance(now))
 }
 
 // addSample takes in slack how much of a rise the lateness of the two nodes can explain.
@@ -67,7 +67,6 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 	if e.windowEnd == 0 {
 		e.roundTrip = roundTrip
 	}
-	e.deviation += ((roundTrip - e.roundTrip).Abs() - e.deviation) / 4
 	e.roundTrip += (roundTrip - e.roundTrip) / 8
 
 	switch {
@@ -78,6 +77,8 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 	default:
 		e.currentMinimum = MinRawDelay(e.currentMinimum, rawDelay)
 	}
+
+	e.jitter += (min(rawDelay.Sub(e.getBase()), maxJitter) - e.jitter) / 8
 
 	if now >= e.stepEnd {
 		e.baseBeforeStep = e.getBase()
@@ -104,4 +105,5 @@ func (e *delayEstimator) getBase() wire.Timestamp {
 	return MinRawDelay(e.currentMinimum, e.previousMinimum)
 }
 
-func (e *delayEstimator) getRoundTripBound() time.Duration { return e.roundTrip + 4*e.deviation }
+// getJitterBound returns how long after its base delay a datagram may still arrive.
+func (e *delayEstimator) getJitterBound() time.Duration { return Tick/2 + 3*e.jitter }

@@ -33,9 +33,8 @@ type inbound struct {
 	hasFullSize    bool
 	laneSendTimes  [wire.LaneCount]wire.Timestamp
 	lastReceivedAt time.Duration
-	// lastFastRequestAt is when the peer last asked for wire.AckFast, and lastStreamAt when it
-	// last did so at the rate of expedited traffic.
-	lastFastRequestAt, lastStreamAt time.Duration
+	// lastFastRequestAt is when the peer last asked for wire.AckFast.
+	lastFastRequestAt time.Duration
 	// The peer awaits an acknowledgement by ackDueAt, unless request is wire.AckNone.
 	request  wire.AckRequest
 	ackDueAt time.Duration
@@ -55,7 +54,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.SendTime.Sub(state.ack.SendTime) > 0 || now-state.lastReceivedAt > maxAckAge {
 		state.ack.SendTime, state.ack.ReceiveTime = header.SendTime, wire.NewTimestamp(reception.ArrivedAt)
 	}
-	state.lastReceivedAt = now
+	state.lastReceivedAt, l.lastArrivalAt = now, max(l.lastArrivalAt, reception.ArrivedAt)
 	received.receivedBytes += uint64(reception.WireBytes)
 	state.ack.DatagramCount += uint32(reception.DatagramCount)
 	state.ack.ByteCount += uint32(reception.WireBytes)
@@ -64,6 +63,9 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
 		state.gaps.commit(now, &state.ack)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.DatagramCount))
+		if reception.MissingCount > 1 {
+			l.recordBurst(now, received)
+		}
 	}
 	state.laneSendTimes[header.Lane] = header.SendTime
 	// A datagram that has waited in a backlog must not hide a padded probe that overtook it.
@@ -72,9 +74,6 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		state.lastFullSize, state.hasFullSize = header.SendTime, true
 	}
 	if header.AckRequest == wire.AckFast {
-		if now-state.lastFastRequestAt < 2*pauseInterval {
-			state.lastStreamAt = now
-		}
 		state.lastFastRequestAt = now
 	}
 	if header.AckRequest <= state.request {
@@ -94,7 +93,6 @@ func (l *Link) TakeAck(now time.Duration, provider wire.ProviderID) (wire.Ack, b
 	if carrier == nil {
 		return wire.Ack{}, false
 	}
-	carrier.lastReportAt = now
 	// Poll answers wire.AckImmediate, because the answer needs more than one record.
 	if request := carrier.inbound.request; request == wire.AckNone || request == wire.AckImmediate || !l.carriesAcks(carrier) {
 		return wire.Ack{}, false
@@ -112,6 +110,7 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	l.addInboundSamples(now, received, &ack)
 	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
 	ack.IsReverseNarrow, ack.Lateness = received.size.mayBeNarrow(), l.monitor.lateness.get(now)
+	ack.Backlog = max(l.lastArrivalAt-l.readAt, 0)
 	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
 		ack.FullSizeAge = uint8(max(age, 0))
 	} else {

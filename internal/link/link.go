@@ -60,9 +60,14 @@ type Link struct {
 	selection Selection
 	// peerDamper counts failures of all paths at once, which say nothing about any one path.
 	peerDamper Damper
-	// peerLateness is the peer's wire.Ack.Lateness, and overdueAcks how late they have come.
-	peerLateness time.Duration
-	overdueAcks  peak
+	check      check
+	// peerLateness is the peer's wire.Ack.Lateness, and ackLateness the mean time by which urgent
+	// acknowledgements come after they are due.
+	peerLateness, ackLateness time.Duration
+	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
+	readAt, lastArrivalAt time.Duration
+	// confirmedAt is the latest confirmedAt of any path.
+	confirmedAt time.Duration
 	// resetAt is when the peer was first heard.
 	resetAt time.Duration
 	// lastTrafficAt is when customer traffic was last sent on any path.
@@ -84,17 +89,19 @@ type path struct {
 	sentBytes, receivedBytes uint64
 
 	nextProbeAt time.Duration
-	// lastReportAt is when a datagram on this path last carried acknowledgements.
-	lastReportAt time.Duration
 	// lastFastRequestAt is when a probe or packet last asked for wire.AckFast.
 	lastFastRequestAt time.Duration
 	// fastRequestCount counts such requests since lastFillAt.
 	fastRequestCount int
 	lastFillAt       time.Duration
-	// Expedited customer traffic has flowed without a pause from expeditedSince to lastExpeditedAt.
-	expeditedSince, lastExpeditedAt time.Duration
+	// lastExpeditedAt is when expedited customer traffic was last sent.
+	lastExpeditedAt time.Duration
 
 	inbound inbound
+}
+
+func (p *path) carriesExpedited(now time.Duration) bool {
+	return now-p.lastExpeditedAt < expeditedLinger
 }
 
 // New returns a link without paths. phase is any random duration.
@@ -154,7 +161,7 @@ func (l *Link) Reset(now time.Duration) {
 		current.liveness.damper.CancelFailure()
 	}
 	l.resetAt = now
-	l.CheckPaths(now)
+	l.CheckPaths()
 }
 
 // RecordSend notes wireBytes sent on provider. request is what the customer traffic among them
@@ -169,10 +176,10 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 		return Never
 	}
 	l.lastTrafficAt = now
-	deadline := l.expectAck(now, sent, request, request == wire.AckFast)
+	deadline := l.expectAck(now, sent, request)
 	if request == wire.AckFast {
 		if !sent.carriesExpedited(now) {
-			sent.expeditedSince, deadline = now, now+pauseInterval
+			deadline = min(deadline, now+pauseInterval)
 		}
 		sent.lastExpeditedAt = now
 		if now-l.monitor.expeditedAt.load() > time.Second {
@@ -187,9 +194,36 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 	return deadline
 }
 
-// HandleAck processes an acknowledgement that arrived on provider arrival. It returns the time
-// by which Poll must be called.
-func (l *Link) HandleAck(now time.Duration, arrival wire.ProviderID, ack wire.Ack) time.Duration {
+// HandleAcks processes the acknowledgements of providers, which arrived together on provider
+// arrival. It returns the time by which Poll must be called.
+func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers ProviderSet, acks *[wire.MaxProviders]wire.Ack) time.Duration {
+	pollAt := Never
+	for provider := range providers.All() {
+		pollAt = min(pollAt, l.handleAck(now, arrival, acks[provider]))
+	}
+	if providers.Len() < 2 {
+		return pollAt
+	}
+	for _, judged := range l.paths {
+		ack := &acks[judged.provider]
+		if !providers.Contains(judged.provider) || ack.Backlog >= wire.MaxAckDuration {
+			continue
+		}
+		// What was sent until missingUntil was due before a datagram that has arrived on another path.
+		var missingUntil time.Duration
+		for _, other := range l.paths {
+			if other != judged && providers.Contains(other.provider) && other.liveness.isAlive && acks[other.provider].SendTime == other.lastAck.SendTime {
+				missingUntil = max(missingUntil, other.confirmedAt+other.delay.getBase().Sub(judged.delay.getBase()))
+			}
+		}
+		if l.judgePath(now, missingUntil-ack.Backlog, judged) {
+			pollAt = now
+		}
+	}
+	return pollAt
+}
+
+func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, ack wire.Ack) time.Duration {
 	acked := l.findPath(ack.Provider)
 	age := wire.NewTimestamp(now).Sub(ack.SendTime)
 	// The peer repeats its last acknowledgement while a path is down, and timestamps wrap.
@@ -197,17 +231,14 @@ func (l *Link) HandleAck(now time.Duration, arrival wire.ProviderID, ack wire.Ac
 		return Never
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
-	if timedOutAt := acked.liveness.timedOutAt; sentAt < timedOutAt && arrival == ack.Provider && ack.LostCount == acked.lastAck.LostCount {
-		l.overdueAcks.raise(now, l.overdueAcks.get(now)+now-timedOutAt+2*Tick)
-	}
-	acked.liveness.timedOutAt, l.peerLateness = 0, ack.Lateness
+	l.peerLateness = ack.Lateness
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
 	l.evaluateSizeProbe(now, acked, ack.FullSizeAge)
 	needsPoll := !wasInterrupted && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
 	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
-	if needsPoll || l.rankPath(now, acked) != previousRank {
+	if needsPoll || l.check.overdue.Contains(ack.Provider) || l.rankPath(now, acked) != previousRank {
 		return now
 	}
 	return acked.size.nextProbeAt

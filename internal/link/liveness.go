@@ -7,24 +7,24 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// An overdue acknowledgement only starts a check, which moves no traffic. There are two verdicts
+// (journal/failure-detection.md):
+//
+//   - A path is down when the peer lacks its datagrams and has later ones from another provider.
+//     A stall delays all providers alike, so this needs no timeout.
+//   - The peer is down when it acknowledges nothing on any provider. Only this looks like a stall,
+//     so only its timeout follows the lateness of the two nodes.
+
 // BackboneProbeInterval is the time between scheduled probes of a path between PoPs.
 const BackboneProbeInterval = 500 * time.Millisecond
 
 // ackDelays is how long a receiver waits for reverse traffic to carry an acknowledgement. The
 // fast delay is one voice packet interval.
 var ackDelays = [...]time.Duration{
+	wire.AckNone:      BackboneProbeInterval,
 	wire.AckNormal:    200 * time.Millisecond,
 	wire.AckFast:      20 * time.Millisecond,
 	wire.AckImmediate: 0,
-}
-
-// ackTimeouts is how long a sender waits beyond the round trip. The fast timeout outlasts the
-// loss of one voice packet or one acknowledgement.
-var ackTimeouts = [...]time.Duration{
-	wire.AckNone:      BackboneProbeInterval + 100*time.Millisecond,
-	wire.AckNormal:    280 * time.Millisecond,
-	wire.AckFast:      60 * time.Millisecond,
-	wire.AckImmediate: 50 * time.Millisecond,
 }
 
 const (
@@ -32,42 +32,48 @@ const (
 	maxAckAge = 30 * time.Second
 	// expectationSpacing bounds the expectations of a busy path to a few dozen.
 	expectationSpacing = 10 * time.Millisecond
-	retryInterval      = 25 * time.Millisecond
-	// checkDuration allows two probes, so that one lost datagram does not fail a check.
-	checkDuration = 40 * time.Millisecond
+	// An acknowledgement is overdue at least this long after it was due.
+	urgentMargin, normalMargin = 15 * time.Millisecond, 60 * time.Millisecond
 
-	// On a link with a round trip over witnessRoundTrip, the receiver of expedited traffic also
-	// sends on a second provider. Silence on both then shows that the peer has failed, one round
-	// trip sooner than probing the other providers would.
-	witnessRoundTrip = 80 * time.Millisecond
-	witnessInterval  = 20 * time.Millisecond
-	witnessSilence   = 55 * time.Millisecond
-	// expeditedLinger is how long a path counts as carrying expedited traffic after a packet.
-	expeditedLinger = 250 * time.Millisecond
+	// A path is down when it has missed minMissingCount datagrams, the first of them for longer
+	// than maxJitter. For burstMemory after a burst of loss it takes burstMissingCount, which
+	// bursts of 4 on average reach once in 100,000 times.
+	maxJitter                          = 42 * time.Millisecond
+	minMissingCount, burstMissingCount = 3, 40
+	burstMemory                        = 30 * time.Second
+
+	// A peer is down when its acknowledgements are overdue by this much. The failure of an access
+	// link needs no notice to cross the backbone, which leaves more of the same gap for detection.
+	backboneSilenceTimeout, accessSilenceTimeout = 100 * time.Millisecond, 170 * time.Millisecond
 )
 
-// liveness decides whether an outbound path delivers: it does until an acknowledgement is overdue.
+// liveness decides whether an outbound path delivers.
 type liveness struct {
 	isAlive bool
-	// timedOutAt is the time of the last timeout, until the next acknowledgement.
-	timedOutAt, downAt time.Duration
-	expectations       []expectation
-	// silentSince is the start of the last inbound silence that caused a check.
+	// The acknowledgement of a datagram sent after suspectedAt ends the failure that began at downAt.
+	suspectedAt, downAt time.Duration
+	// expectations are in order of sentAt.
+	expectations []expectation
+	// silentSince is the start of the last inbound silence that caused a probe.
 	silentSince time.Duration
-	// Until retryUntil the path is probed every retryInterval.
-	retryUntil, lastRetryAt time.Duration
+	// needsProbe and trainLength are for the next Poll.
+	needsProbe  bool
+	trainLength int
+	// A path that is down is probed until retryUntil, in case the alarm is false.
+	retryUntil, lastProbeAt time.Duration
 	damper                  Damper
 }
 
-// expectation is a datagram that the peer has not acknowledged yet.
+// expectation is a datagram, or a train of them, that the peer has not acknowledged yet.
 type expectation struct {
-	sentAt, deadline time.Duration
-	// isDecisive means that a timeout takes the path down. Otherwise it starts a check.
-	isDecisive bool
+	sentAt, dueAt time.Duration
+	// urgentCount counts the datagrams that asked for at least wire.AckFast. The others are no
+	// evidence of a failure, because an overloaded peer drops them first.
+	urgentCount int
 }
 
-// expectAck starts a timeout for a datagram sent now and returns its deadline.
-func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest, isDecisive bool) time.Duration {
+// expectAck notes a datagram that is sent now, and returns when its acknowledgement is overdue.
+func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest) time.Duration {
 	if request == wire.AckFast {
 		sent.lastFastRequestAt = now
 		sent.fastRequestCount++
@@ -76,34 +82,44 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest,
 	if !state.isAlive {
 		return Never
 	}
-	deadline := now + sent.delay.getRoundTripBound() + ackTimeouts[request] + max(l.getSlack(now), l.getBurstSlack(now, sent))
-	if request == wire.AckImmediate && l.profile.ProbeInterval == 0 {
-		deadline += siteCheckSlack
+	added := expectation{sentAt: now, dueAt: now + sent.delay.roundTrip + ackDelays[request]}
+	if request >= wire.AckFast {
+		added.urgentCount = 1
 	}
-	if count := len(state.expectations); count > 0 {
+	if count := len(state.expectations); count > 0 && request != wire.AckImmediate {
 		last := state.expectations[count-1]
-		if now-last.sentAt < expectationSpacing && last.deadline <= deadline && last.isDecisive == isDecisive {
+		if now-last.sentAt < expectationSpacing && last.dueAt <= added.dueAt {
 			return Never
 		}
 	}
-	state.expectations = append(state.expectations, expectation{now, deadline, isDecisive})
-	return deadline
+	state.expectations = append(state.expectations, added)
+	return l.getDeadline(added)
+}
+
+// getDeadline returns when expected is overdue. Like a retransmission timeout it follows how late
+// acknowledgements usually are, so that late nodes are not made later by checks.
+func (l *Link) getDeadline(expected expectation) time.Duration {
+	if expected.urgentCount == 0 {
+		return expected.dueAt + normalMargin + l.peerLateness
+	}
+	return expected.dueAt + urgentMargin + 4*l.ackLateness
 }
 
 // confirmPath notes that a datagram sent at sentAt arrived. It reports whether the path or its
 // port had been down since the previous confirmation.
 func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupted bool) {
 	state := &acked.liveness
-	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt })
+	if oldest, ok := state.findUrgent(0); ok && oldest.sentAt <= sentAt {
+		l.ackLateness += (min(max(now-oldest.dueAt, 0), urgentMargin+4*l.ackLateness) - l.ackLateness) / 8
+	}
+	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
+	l.confirmedAt = max(l.confirmedAt, sentAt)
 	wasInterrupted = l.monitor.confirmPort(now, sentAt, acked.provider) >= acked.confirmedAt
 	if state.isAlive {
-		if sentAt >= state.retryUntil-checkDuration {
-			state.retryUntil = 0
-		}
 		return wasInterrupted
 	}
 	// An acknowledgement that took another way may be for the last datagram before the failure.
-	if sentAt < state.downAt-retryInterval {
+	if sentAt+time.Microsecond < state.suspectedAt {
 		return false
 	}
 	state.isAlive, state.retryUntil = true, 0
@@ -116,109 +132,77 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 	return wasInterrupted
 }
 
-// CheckPaths probes every path now. Those that do not answer go down. Poll must follow.
-func (l *Link) CheckPaths(now time.Duration) {
-	for _, checked := range l.paths {
-		checked.liveness.startCheck(now)
-	}
-}
-
-// checkSilence checks a backbone path once when the peer's scheduled probe on it is overdue. Most
-// failures affect both directions, and this shows one a round trip before an acknowledgement is missed.
-func (l *Link) checkSilence(now time.Duration, current *path) {
-	state, receivedAt := &current.liveness, current.inbound.lastReceivedAt
-	lateness := now - receivedAt - BackboneProbeInterval - checkDuration
-	if l.profile.Backbone && state.isAlive && state.silentSince != receivedAt && lateness > 0 &&
-		lateness > l.getSlack(now) && !l.monitor.IsPortDown(current.provider) && now >= l.monitor.getGraceEnd() {
-		state.silentSince = receivedAt
-		state.startCheck(now)
-	}
-}
-
-// startCheck does nothing while an earlier check awaits its answer.
-func (s *liveness) startCheck(now time.Duration) {
-	if !slices.ContainsFunc(s.expectations, func(e expectation) bool { return e.isDecisive }) {
-		s.retryUntil = max(s.retryUntil, now+checkDuration)
-	}
-}
-
-// expireExpectations acts on overdue acknowledgements and returns the next deadline.
-func (l *Link) expireExpectations(now time.Duration, current *path) time.Duration {
-	next := Never
-	var overdue expectation
-	graceEnd := l.monitor.getGraceEnd()
-	current.liveness.expectations = slices.DeleteFunc(current.liveness.expectations, func(e expectation) bool {
-		if deadline := max(e.deadline, graceEnd); deadline > now {
-			next = min(next, deadline)
-			return false
+// findUrgent returns the first urgent expectation that was sent after start.
+func (s *liveness) findUrgent(start time.Duration) (expectation, bool) {
+	for _, expected := range s.expectations {
+		if expected.urgentCount > 0 && expected.sentAt > start {
+			return expected, true
 		}
-		if !overdue.isDecisive {
-			overdue = e
-		}
-		return true
-	})
-	if overdue.sentAt != 0 {
-		l.handleTimeout(now, current, overdue)
 	}
-	return next
+	return expectation{}, false
 }
 
-func (l *Link) handleTimeout(now time.Duration, late *path, overdue expectation) {
-	// The failure of the port explains the timeout, and checking each of its paths would cause a
-	// burst of probes across the whole backbone.
-	if l.monitor.IsPortDown(late.provider) {
-		l.failPath(now, late, 0)
-		return
-	}
-	late.liveness.timedOutAt = now
-	switch {
-	case !l.isIdle(now) || l.hasHeartbeat:
-		l.CheckPaths(now)
-	case overdue.isDecisive:
-		// Thousands of idle links fail at once in a provider outage, so each tries one other path.
-		l.findAlternative(late).liveness.startCheck(now)
-	}
-	if !overdue.isDecisive {
-		// A flapping provider may be back in time to pass the check.
-		if !l.profile.Backbone && !l.isIdle(now) {
-			late.loss.avoidUntil = now + accessSuspicionTime
+// judgePath acts on the peer's word that the unacknowledged datagrams sent until missingUntil have
+// not arrived. It reports whether the link must be polled.
+func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
+	state := &judged.liveness
+	first, _ := state.findUrgent(0)
+	sentCount, missingCount := 0, 0
+	for _, expected := range state.expectations {
+		sentCount += expected.urgentCount
+		if expected.sentAt+judged.delay.getJitterBound() <= missingUntil {
+			missingCount += expected.urgentCount
 		}
-		late.liveness.startCheck(now)
-		return
 	}
-	if l.profile.Backbone && (!l.isIdle(now) || late.isSilent()) {
-		l.monitor.pathFailureAt.store(now)
+	requiredCount := minMissingCount
+	if missingCount > 1 && l.hasBurstyLoss(now) {
+		requiredCount, state.trainLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
 	}
-	if l.isWitnessSilent(now, late) {
-		for _, silent := range l.paths {
-			l.failPath(now, silent, minFlapDuration)
-		}
-		return
+	if missingCount < requiredCount || missingUntil-first.sentAt < maxJitter {
+		return state.trainLength > 0
 	}
-	l.failPath(now, late, minFlapDuration)
-	// It may be the acknowledgement that was lost, up to this long after the datagram left.
-	failedBy := overdue.sentAt + late.delay.roundTrip/2 + ackDelays[wire.AckFast] + Tick
-	l.monitor.reportTimeout(now, overdue.sentAt, failedBy, late.provider, l)
+	l.failPath(now, first.sentAt, judged, minFlapDuration)
+	l.monitor.reportFailure(now, first.sentAt, judged.provider, l)
+	return true
 }
 
-// isWitnessSilent reports whether the peer should be sending on two providers and sends on none.
-func (l *Link) isWitnessSilent(now time.Duration, late *path) bool {
-	// The margin covers the difference between the two ends' estimates of the round trip.
-	roundTrip := late.delay.roundTrip
-	if roundTrip < witnessRoundTrip*5/4 || late.confirmedAt-late.expeditedSince < witnessSilence ||
-		late.confirmedAt-late.lastExpeditedAt > witnessSilence {
-		return false
+// judgePeer takes all paths down if the peer is silent, and otherwise returns when it next may be.
+func (l *Link) judgePeer(now time.Duration) time.Duration {
+	silentSince, aliveCount, silentCount, hasCalls := Never, 0, 0, false
+	for _, current := range l.paths {
+		if !current.liveness.isAlive {
+			continue
+		}
+		aliveCount, hasCalls = aliveCount+1, hasCalls || current.carriesExpedited(now)
+		if expected, ok := current.liveness.findUrgent(l.confirmedAt + time.Microsecond); ok && l.getDeadline(expected) <= l.readAt {
+			silentSince, silentCount = min(silentSince, l.getDeadline(expected)), silentCount+1
+		}
 	}
-	return !slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.inbound.lastReceivedAt < witnessSilence })
+	// Calls do not wait for the round trip of the slowest provider, unless two bursts may coincide.
+	if silentCount == 0 || silentCount < aliveCount && (silentCount < 2 || !hasCalls || l.hasBurstyLoss(now)) {
+		return Never
+	}
+	timeout := accessSilenceTimeout
+	if l.profile.Backbone {
+		timeout = backboneSilenceTimeout
+	}
+	// A node that was paused starts its check late, and has yet to give the peer time to answer.
+	if deadline := max(silentSince, l.check.startedAt) + timeout + l.getStallAllowance(now); deadline > l.readAt {
+		return deadline
+	}
+	for _, silent := range l.paths {
+		l.failPath(now, max(silentSince, l.check.startedAt), silent, minFlapDuration)
+	}
+	return Never
 }
 
-func (l *Link) failPath(now time.Duration, failed *path, retryDuration time.Duration) {
+func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, retryDuration time.Duration) {
 	state := &failed.liveness
 	if !state.isAlive {
 		return
 	}
-	state.isAlive, state.downAt, state.retryUntil = false, now, now+retryDuration
-	state.expectations = state.expectations[:0]
+	state.isAlive, state.suspectedAt, state.downAt, state.retryUntil = false, suspectedAt, now, now+retryDuration
+	state.expectations, state.trainLength = state.expectations[:0], 0
 	state.damper.RecordFailure(now)
 	l.monitor.alarmCount.Add(1)
 	if l.hasAlivePath() {
@@ -236,6 +220,17 @@ func (l *Link) hasAlivePath() bool {
 	return slices.ContainsFunc(l.paths, func(p *path) bool { return p.liveness.isAlive })
 }
 
+// recordBurst notes that p has lost consecutive datagrams, in either direction.
+func (l *Link) recordBurst(now time.Duration, p *path) {
+	if l.rankPath(now, p) == Healthy {
+		l.getBurstTime().store(now)
+	}
+}
+
+func (l *Link) hasBurstyLoss(now time.Duration) bool {
+	return now-l.getBurstTime().load() < burstMemory
+}
+
 // getConfirmationTime returns when a path that is down can no longer be a false alarm.
 func (p *path) getConfirmationTime() time.Duration {
 	if p.isSilent() {
@@ -244,11 +239,7 @@ func (p *path) getConfirmationTime() time.Duration {
 	return p.liveness.downAt + p.delay.roundTrip + falseAlarmDuration
 }
 
-// isSilent reports whether nothing has arrived since checkSilence last started a check.
+// isSilent reports whether nothing has arrived since checkSilence last asked for a probe.
 func (p *path) isSilent() bool {
 	return p.liveness.silentSince != 0 && p.liveness.silentSince == p.inbound.lastReceivedAt
-}
-
-func (p *path) carriesExpedited(now time.Duration) bool {
-	return now-p.lastExpeditedAt < expeditedLinger
 }

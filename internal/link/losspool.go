@@ -39,8 +39,6 @@ type lossPool struct {
 type portPools struct {
 	outbound, inbound lossPool
 	retestBudget      probeBudget
-	// burstAt is when a healthy outbound path last lost consecutive datagrams.
-	burstAt atomicTime
 }
 
 // pathLoss is the loss of one path, as a member of a pool. Both ends of the path keep one: the

@@ -75,8 +75,8 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 	if state.verdictAt == now {
 		l.monitor.speculativeBudget.refill()
 	}
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.rankWorkingPath(now, acked) == Healthy {
-		l.getPools(acked).burstAt.store(now)
+	if samples.gapCount > 0 && samples.lostCount > samples.gapCount {
+		l.recordBurst(now, acked)
 	}
 	if samples.lostCount > 0 {
 		acked.size.requestProbe(now, true)

@@ -8,12 +8,6 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-const (
-	stallThreshold = 15 * time.Millisecond
-	// stallGrace lets a node that was not running read its queued acknowledgements.
-	stallGrace = 40 * time.Millisecond
-)
-
 // Monitor holds what all links of one node have in common: its ports, its own lateness and its
 // probe budget. It is safe for concurrent use, and the zero value is ready.
 type Monitor struct {
@@ -21,12 +15,11 @@ type Monitor struct {
 	portVersion     atomic.Uint64
 	lateness        peak
 	expeditedAt     atomicTime
-	graceEnd        atomicTime
 	overflowAt      atomicTime
 	alarmCount      atomic.Uint64
 	falseAlarmCount atomic.Uint64
-	// pathFailureAt is when a backbone path that had traffic or was silent last went down.
-	pathFailureAt atomicTime
+	// These are when a healthy path to a PoP, or to an edge, last lost consecutive datagrams.
+	backboneBurstAt, accessBurstAt atomicTime
 	// narrowAt is when a backbone path last turned out to be narrow.
 	narrowAt                                   atomicTime
 	testBudget, speculativeBudget, totalBudget probeBudget
@@ -34,7 +27,7 @@ type Monitor struct {
 	mutex sync.Mutex
 }
 
-// port pools the evidence of all paths on one provider. Nearby peers time out first, so a port is
+// port pools the evidence of all paths on one provider. Nearby peers answer first, so a port is
 // known to be down long before its distant paths are.
 type port struct {
 	// confirmedAt is the latest send time that any peer has acknowledged.
@@ -56,29 +49,23 @@ type atomicTime struct{ nanoseconds atomic.Int64 }
 func (t *atomicTime) load() time.Duration       { return time.Duration(t.nanoseconds.Load()) }
 func (t *atomicTime) store(value time.Duration) { t.nanoseconds.Store(int64(value)) }
 
-// reportTimeout notes that a path failed between sentAt and failedBy. It takes the port down when
-// the paths to two peers have failed, no peer has received a later datagram, and another port
-// shows that the node itself is connected.
-func (m *Monitor) reportTimeout(now, sentAt, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
+// reportFailure notes that a path has delivered nothing since failedBy, unlike another one to the
+// same peer. It takes the port down when that holds for two peers, and no peer has received a later datagram.
+func (m *Monitor) reportFailure(now, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	suspect := &m.ports[provider]
 	confirmedAt := suspect.confirmedAt.load()
-	if failedBy <= confirmedAt {
+	if failedBy <= confirmedAt || suspect.isDown.Load() {
 		return
 	}
 	if suspect.failedBy <= confirmedAt || suspect.failedLink == reporter {
 		suspect.failedLink, suspect.failedBy = reporter, failedBy
 		return
 	}
-	for index := range m.ports {
-		if other := &m.ports[index]; other != suspect && !other.isDown.Load() && other.confirmedAt.load() >= sentAt {
-			suspect.damper.RecordFailure(now)
-			suspect.isDown.Store(true)
-			m.portVersion.Add(1)
-			return
-		}
-	}
+	suspect.damper.RecordFailure(now)
+	suspect.isDown.Store(true)
+	m.portVersion.Add(1)
 }
 
 // confirmPort notes that a datagram sent at sentAt arrived, and returns when the port's last
@@ -105,24 +92,6 @@ func (m *Monitor) IsPortDown(provider wire.ProviderID) bool { return m.ports[pro
 // PortVersion changes when a port fails or recovers. Every link must then be polled.
 func (m *Monitor) PortVersion() uint64 { return m.portVersion.Load() }
 
-// RecordLateness notes how late the node's timers are, so that a node that was paused or starved
-// of CPU blames no path. One that is always slightly late must still detect failures, so short
-// stalls earn a grace period only half of the time.
-func (m *Monitor) RecordLateness(now, lateness time.Duration) {
-	// A longer stall is a pause, which says nothing about the next one.
-	if toleratedLateness < lateness && lateness < time.Second {
-		m.lateness.raise(now, lateness)
-	}
-	if lateness > 2*stallGrace || lateness > stallThreshold && now > m.getGraceEnd()+stallGrace {
-		m.graceEnd.store(now + stallGrace)
-	}
-}
-
-// GetLateness returns the recent peak of the node's own lateness.
-func (m *Monitor) GetLateness(now time.Duration) time.Duration { return m.lateness.get(now) }
-
-func (m *Monitor) getGraceEnd() time.Duration { return m.graceEnd.load() }
-
 // RecordOverflow notes that the node's own receive buffer has dropped datagrams.
 func (m *Monitor) RecordOverflow(now time.Duration) { m.overflowAt.store(now) }
 
@@ -131,6 +100,13 @@ func (m *Monitor) hasOverflowedSince(start time.Duration) bool { return m.overfl
 // CountAlarms returns how often a path went down, and how often it proved to have been working.
 func (m *Monitor) CountAlarms() (alarmCount, falseAlarmCount uint64) {
 	return m.alarmCount.Load(), m.falseAlarmCount.Load()
+}
+
+func (l *Link) getBurstTime() *atomicTime {
+	if l.profile.Backbone {
+		return &l.monitor.backboneBurstAt
+	}
+	return &l.monitor.accessBurstAt
 }
 
 func (l *Link) getPools(p *path) *portPools {

@@ -21,6 +21,12 @@ const (
 	// shows within a second. A train of them costs the kernel as much as one.
 	fillInterval = 250 * time.Millisecond
 	fillCount    = 25
+	// On a link with a round trip over witnessRoundTrip, the sender of expedited traffic also probes a
+	// second provider. Either verdict then has its evidence one round trip sooner than from a check.
+	witnessRoundTrip = 80 * time.Millisecond
+	witnessInterval  = 40 * time.Millisecond
+	// expeditedLinger is how long a path counts as carrying expedited traffic after a packet.
+	expeditedLinger = 250 * time.Millisecond
 	// downProbeInterval is the longest time between scheduled probes of a path that is down.
 	downProbeInterval = time.Second
 )
@@ -47,6 +53,8 @@ type Actions struct {
 	// Qualities holds Measurement.Quality by provider.
 	Qualities  [wire.MaxProviders]Quality
 	NextPollAt time.Duration
+	// isAnswering means that a probe answers wire.AckImmediate.
+	isAnswering bool
 }
 
 func (a *Actions) pollBy(deadline time.Duration) { a.NextPollAt = min(a.NextPollAt, deadline) }
@@ -69,35 +77,50 @@ func (a *Actions) addProbe(provider wire.ProviderID, request wire.AckRequest) *P
 	return probe
 }
 
-// Poll runs the link's timers. The caller must send the probes at once.
-func (l *Link) Poll(now time.Duration, actions *Actions) {
-	*actions = Actions{NextPollAt: Never}
-	for _, current := range l.paths {
-		actions.pollBy(l.expireExpectations(now, current))
-	}
+// Poll runs the link's timers. Everything that arrived until readAt has been processed, so a node
+// that is late blames no peer for what it has yet to read. The caller must send the probes at once.
+func (l *Link) Poll(now, readAt time.Duration, actions *Actions) {
+	l.readAt = readAt
+	*actions = Actions{NextPollAt: l.updateCheck(now)}
+	l.planCheck(now, actions)
 	actions.pollBy(l.updateSelection(now))
 	actions.Selection = l.selection
+	isOverloaded := l.getLateness(now) >= overloadLateness
 	for _, current := range l.paths {
 		actions.Qualities[current.provider] = l.getConfirmedQuality(now, current)
 		l.planScheduledProbe(now, current, actions)
-		l.checkSilence(now, current)
-		l.planRetry(now, current, actions)
 		l.planHeartbeat(now, current, actions)
 		l.planSizeProbe(now, current, actions)
-		// Nodes that are this late lose datagrams themselves, and more probes would make them later.
-		if l.getLatenessSlack(now) < maxSlack {
+		if !isOverloaded {
 			l.planFill(now, current, actions)
 			l.planLossTest(now, current, actions)
 		}
+		l.planRetry(now, current, actions)
 		l.planWitness(now, current, actions)
 		l.planAck(now, current, actions)
+	}
+	l.attachAcks(now, actions)
+}
+
+// attachAcks gives each probe the acknowledgement of its own provider, and those that the peer may
+// be waiting for in vain: of a stream that has stopped, or all of them in the answer to a check.
+func (l *Link) attachAcks(now time.Duration, actions *Actions) {
+	var awaited ProviderSet
+	for _, current := range l.paths {
+		state := &current.inbound
+		if actions.isAnswering && state.lastReceivedAt != 0 || now-state.lastReceivedAt > pauseInterval && now-state.lastFastRequestAt < expeditedLinger {
+			awaited.Add(current.provider)
+		}
+	}
+	if actions.Relayed.Acks != 0 {
+		actions.Relayed.Acks |= awaited
 	}
 	for _, current := range l.paths {
 		probe := &actions.Probes[current.provider]
 		if probe.DatagramCount == 0 {
 			continue
 		}
-		current.lastReportAt = now
+		probe.Acks |= awaited
 		if now-current.inbound.lastReceivedAt < maxAckAge {
 			probe.Acks.Add(current.provider)
 		}
@@ -108,8 +131,8 @@ func (l *Link) Poll(now time.Duration, actions *Actions) {
 }
 
 // requestAck adds a probe and starts its timeout.
-func (l *Link) requestAck(now time.Duration, probed *path, request wire.AckRequest, isDecisive bool, actions *Actions) *Probe {
-	actions.pollBy(l.expectAck(now, probed, request, isDecisive))
+func (l *Link) requestAck(now time.Duration, probed *path, request wire.AckRequest, actions *Actions) *Probe {
+	actions.pollBy(l.expectAck(now, probed, request))
 	return actions.addProbe(probed.provider, request)
 }
 
@@ -133,11 +156,13 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	if !isDue {
 		return
 	}
-	request := wire.AckImmediate
+	// No packet waits for the answer, so it is not urgent.
+	request, expected := wire.AckImmediate, wire.AckNormal
 	if l.profile.Backbone && current.liveness.isAlive {
-		request = wire.AckNone
+		request, expected = wire.AckNone, wire.AckNone
 	}
-	l.requestAck(now, current, request, false, actions).WithStatus = true
+	actions.pollBy(l.expectAck(now, current, expected))
+	actions.addProbe(current.provider, request).WithStatus = true
 	if !l.profile.Backbone || l.delivers(current) {
 		return
 	}
@@ -147,18 +172,6 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 		l.divertAck(now, current, actions)
 	} else if current == l.paths[0] && l.selection.Quality() == Down {
 		actions.Relayed.DatagramCount = 1
-	}
-}
-
-func (l *Link) planRetry(now time.Duration, current *path, actions *Actions) {
-	state := &current.liveness
-	interval := retryInterval
-	if !state.isAlive && now-state.downAt < minFlapDuration {
-		interval = max(interval, state.lastRetryAt-state.downAt)
-	}
-	if now < state.retryUntil && actions.isDue(now, state.lastRetryAt, interval) {
-		state.lastRetryAt = now
-		l.requestAck(now, current, wire.AckImmediate, true, actions)
 	}
 }
 
@@ -175,7 +188,7 @@ func (l *Link) planHeartbeat(now time.Duration, current *path, actions *Actions)
 		interval = slowHeartbeatInterval
 	}
 	if actions.isDue(now, current.lastFastRequestAt, interval) {
-		l.requestAck(now, current, wire.AckFast, interval != slowHeartbeatInterval, actions)
+		l.requestAck(now, current, wire.AckFast, actions)
 	}
 }
 
@@ -187,18 +200,21 @@ func (l *Link) planFill(now time.Duration, current *path, actions *Actions) {
 }
 
 func (l *Link) planWitness(now time.Duration, current *path, actions *Actions) {
-	if now-current.inbound.lastStreamAt >= expeditedLinger || current.delay.roundTrip < witnessRoundTrip {
+	if !current.carriesExpedited(now) {
 		return
 	}
-	// The acknowledgements of expedited traffic on another provider are witness enough.
+	witness, lastAt := l.findAlternative(current), time.Duration(0)
+	if witness == current || witness.delay.roundTrip < witnessRoundTrip {
+		return
+	}
+	// Expedited traffic on another provider is witness enough.
 	for _, other := range l.paths {
-		if other != current && l.delivers(other) && now-other.inbound.lastFastRequestAt < witnessInterval+2*Tick {
-			actions.pollBy(now + witnessInterval)
-			return
+		if other == witness || other != current && l.delivers(other) {
+			lastAt = max(lastAt, other.lastFastRequestAt)
 		}
 	}
-	if witness := l.findAlternative(current); actions.isDue(now, witness.lastReportAt, witnessInterval) {
-		actions.addProbe(witness.provider, wire.AckNone)
+	if actions.isDue(now, lastAt, witnessInterval) {
+		l.requestAck(now, witness, wire.AckFast, actions)
 	}
 }
 
@@ -214,12 +230,12 @@ func (l *Link) planAck(now time.Duration, current *path, actions *Actions) {
 	isCheck := state.request == wire.AckImmediate
 	state.request = wire.AckNone
 	reply := actions.addProbe(current.provider, wire.AckNone)
-	reply.WithStatus = reply.WithStatus || isCheck
+	reply.WithStatus, actions.isAnswering = reply.WithStatus || isCheck, actions.isAnswering || isCheck
 	// The peer doubts the path, or is the only end that probes it, so test this direction too.
 	if isCheck && !current.liveness.isAlive {
-		l.requestAck(now, current, wire.AckFast, false, actions)
+		l.requestAck(now, current, wire.AckFast, actions)
 	} else if isCheck && l.profile.Backbone {
-		l.requestAck(now, current, wire.AckNormal, false, actions)
+		l.requestAck(now, current, wire.AckNormal, actions)
 	}
 	if !l.carriesAcks(current) || isCheck && l.profile.Backbone {
 		l.divertAck(now, current, actions)

@@ -40,6 +40,7 @@ const (
 	selectionFirstShift   = 16
 	selectionSecondShift  = 20
 	selectionQualityShift = 24
+	selectionInDoubt      = 1 << 30
 	selectionPeerHoldDown = 1 << 31
 )
 
@@ -49,6 +50,9 @@ func (s Selection) Quality() Quality { return Quality(s >> selectionQualityShift
 // IsPeerRecovering reports whether the hold-down after a failure of all paths is running. That of a
 // single path is no reason to avoid the peer.
 func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0 }
+
+// IsInDoubt reports whether an acknowledgement is overdue on the best path, and another path works.
+func (s Selection) IsInDoubt() bool { return s&selectionInDoubt != 0 }
 
 // SelectProvider returns preferred, unless another path has a better quality. Otherwise it returns
 // the best provider for copy 0 of a packet, and another one for copy 1.
@@ -129,6 +133,9 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	l.selection = Selection(acceptable) | Selection(narrow)<<selectionNarrowShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
 		Selection(quality)<<selectionQualityShift
+	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
+		l.selection |= selectionInDoubt
+	}
 	if releaseAt := l.peerDamper.ReleaseTime(); now < releaseAt {
 		l.selection |= selectionPeerHoldDown
 		next = min(next, releaseAt)

@@ -14,6 +14,9 @@ func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet []byte)
 		IsExpedited: treatment&wire.TreatmentExpedited != 0,
 		IsTraffic:   true,
 	}
+	if hop.IsExpedited && selection.IsInDoubt() {
+		treatment |= wire.TreatmentDuplicated
+	}
 	record := wire.AccessPacket{Treatment: treatment, Packet: packet}
 	if treatment&wire.TreatmentDuplicated != 0 {
 		record.Sequence = peer.nextCopySequence.Add(1)

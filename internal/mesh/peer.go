@@ -108,7 +108,7 @@ func (p *Peer) Configure(config *PeerConfig) {
 func (p *Peer) SetHeartbeat(isEnabled bool) { p.updateLink(func() { p.link.SetHeartbeat(isEnabled) }) }
 
 // CheckPaths probes every path to the peer now.
-func (p *Peer) CheckPaths() { p.updateLink(func() { p.link.CheckPaths(p.node.Now()) }) }
+func (p *Peer) CheckPaths() { p.updateLink(p.link.CheckPaths) }
 
 // ConnectedAt returns when the first session with the current run of the peer began.
 func (p *Peer) ConnectedAt() time.Duration { return time.Duration(p.connectedAt.Load()) }

@@ -17,7 +17,7 @@ const (
 )
 
 // ackSet holds an acknowledgement per provider.
-type ackSet [wire.MaxProviders]wire.Ack
+type ackSet = [wire.MaxProviders]wire.Ack
 
 // pollResult is what is left to do once the peer's mutex is released.
 type pollResult struct {
@@ -99,7 +99,7 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 		return false
 	}
 	actions := &w.actions
-	peer.link.Poll(w.now, actions)
+	peer.link.Poll(w.now, w.readAt, actions)
 	previous := link.Selection(peer.selection.Swap(uint32(actions.Selection)))
 	result.hasChanged = previous.Quality() != actions.Selection.Quality() || peer.qualities != actions.Qualities ||
 		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering()

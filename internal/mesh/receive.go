@@ -225,15 +225,12 @@ func (p *Peer) recordRun(now time.Duration, run *receiveRun) time.Duration {
 		if p.role == RoleSite && run.reception.MissingCount >= 0 {
 			// A NAT that has changed one mapping has probably dropped those of the other providers.
 			if previous := p.addresses[arrival]; previous != run.source && previous.Remote.IsValid() {
-				p.link.CheckPaths(now)
+				p.link.CheckPaths()
 				pollAt = now
 			}
 			p.setAddress(arrival, run.source)
 		}
 		pollAt = min(pollAt, p.link.RecordReception(now, &run.reception))
 	}
-	for provider := range run.ackedProviders.All() {
-		pollAt = min(pollAt, p.link.HandleAck(now, arrival, run.acks[provider]))
-	}
-	return pollAt
+	return min(pollAt, p.link.HandleAcks(now, arrival, run.ackedProviders, &run.acks))
 }

@@ -168,7 +168,7 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 	}
 	p.node.rekeyCount.Add(1)
 	if p.Selection().Quality() == link.Down {
-		p.link.CheckPaths(now)
+		p.link.CheckPaths()
 	}
 }
 

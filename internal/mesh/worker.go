@@ -53,6 +53,8 @@ type Worker struct {
 	// backbone is nil in an edge.
 	backbone BackboneHandler
 	now      time.Duration
+	// The worker has read all that arrived until readAt. batchStartedAt is the first now of its last batch.
+	readAt, batchStartedAt time.Duration
 
 	// verifications is parallel to the batch if the receiveStage has read it, and otherwise empty.
 	verifications []verification
@@ -111,12 +113,16 @@ func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
 		w.node.Monitor.RecordOverflow(w.now)
 		w.overflowCount = overflowCount
 	}
-	var hold time.Duration
+	var backlog time.Duration
 	for index := range messages {
 		if messages[index].HasBacklog {
-			hold = max(hold, min(messages[index].Age, maxTrainHold))
+			backlog = max(backlog, messages[index].Age)
 		}
 	}
+	// A worker that is late for its timers may have stalled between the reads of two sockets.
+	w.readAt = min(max(time.Duration(w.node.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
+	w.batchStartedAt = w.now
+	hold := min(backlog, maxTrainHold)
 	w.receiveMessages(messages)
 	w.sendTrains(w.trains.countDueTrains(w.now - hold))
 	w.pollDuePeers()

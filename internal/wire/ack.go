@@ -6,7 +6,10 @@ import (
 )
 
 // AckSize is the size of an encoded Ack.
-const AckSize = 23
+const AckSize = 24
+
+// MaxAckDuration is where the durations of an Ack saturate. They are in whole milliseconds.
+const MaxAckDuration = 255 * time.Millisecond
 
 // LossScope says how many of the paths of a port, in one direction, are lossy.
 type LossScope uint8
@@ -51,8 +54,11 @@ type Ack struct {
 	RequestsTest bool
 	// IsReverseNarrow says that the gaps of the opposite path are lost full-size probes.
 	IsReverseNarrow bool
-	// Lateness is the recent peak of how late the receiver has run, in whole milliseconds up to 255.
+	// Lateness is the recent peak of how late the receiver has run.
 	Lateness time.Duration
+	// Backlog is how long before the latest datagram on any provider one may have arrived that the
+	// receiver has yet to read.
+	Backlog time.Duration
 }
 
 // Encode writes the acknowledgement to the first AckSize bytes of value.
@@ -64,7 +70,7 @@ func (a Ack) Encode(value []byte) {
 	binary.BigEndian.PutUint32(value[13:], a.ByteCount)
 	binary.BigEndian.PutUint16(value[17:], a.LostCount)
 	value[19], value[20], value[ackFlagsOffset] = a.FullSizeAge, a.GapCount, byte(a.LossScope)
-	value[22] = byte(min(a.Lateness.Milliseconds(), 255))
+	value[22], value[23] = byte(min(a.Lateness, MaxAckDuration).Milliseconds()), byte(min(a.Backlog, MaxAckDuration).Milliseconds())
 	if a.RequestsTest {
 		value[ackFlagsOffset] |= ackRequestsTest
 	}
@@ -91,5 +97,6 @@ func ParseAck(value []byte) (Ack, bool) {
 		RequestsTest:    value[ackFlagsOffset]&ackRequestsTest != 0,
 		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
 		Lateness:        time.Duration(value[22]) * time.Millisecond,
+		Backlog:         time.Duration(value[23]) * time.Millisecond,
 	}, true
 }

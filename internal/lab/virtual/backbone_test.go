@@ -93,6 +93,8 @@ type backboneOptions struct {
 	initialFaults []string
 	// wrapTime, if set, is how long after its start each node's wire.Timestamp wraps.
 	wrapTime time.Duration
+	// host, if set, makes every node run late.
+	host *busyHost
 }
 
 // runBackbone calls test with a converged backbone.
@@ -278,7 +280,7 @@ func (b *backbone) startPoP(index int) {
 	}
 	node, err := pop.New(pop.Options{
 		ID: wire.PoPID(index + 1), PrivateKey: process.privateKey, Ports: ports, WorkerCount: max(b.options.workerCount, 1),
-		Listen: process.wrapListen(b.network.memory.Listen), Environment: b.newEnvironment(), Logger: logger,
+		Listen: process.wrapListen(b.wrapBusyListen(index, true)), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)
 	require.NoError(b.t, node.ApplyConfig(b.buildFullUpdate()))
@@ -330,7 +332,7 @@ func (b *backbone) startEdge(index int) {
 	process.node, err = edge.New(edge.Options{
 		PrivateKey: process.privateKey, Assignment: assignment, OnAssignment: process.assignment.Store, FetchRoutes: index == 0,
 		Queues: []tun.Queue{process.queue}, Address: addressPlan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, 0),
-		Listen: b.network.memory.Listen, Environment: b.newEnvironment(), Logger: logger,
+		Listen: b.wrapBusyListen(len(b.pops)+index%edgeProcessCount, false), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)
 	b.startTask(process.node.Run)

@@ -1,0 +1,57 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// toleratedLateness is what the fixed timeouts already allow for.
+	toleratedLateness = 10 * time.Millisecond
+	// Nodes that are overloadLateness late lose datagrams themselves, and more probes would make them later.
+	overloadLateness = 80 * time.Millisecond
+	maxLateness      = 200 * time.Millisecond
+	// stallFactor makes room for a stall longer than any seen so far.
+	stallFactor  = 2
+	peakHalfLife = 10 * time.Second
+)
+
+// peak is a maximum that decays.
+type peak struct {
+	value, raisedAt atomicTime
+}
+
+func (p *peak) get(now time.Duration) time.Duration {
+	value := p.value.load()
+	if value == 0 {
+		return 0
+	}
+	return time.Duration(float64(value) * math.Exp2(-float64(now-p.raisedAt.load())/float64(peakHalfLife)))
+}
+
+func (p *peak) raise(now, value time.Duration) {
+	if value > p.get(now) {
+		p.value.store(value)
+		p.raisedAt.store(now)
+	}
+}
+
+// RecordLateness notes how late the node's timers are. Its acknowledgements announce the peak.
+func (m *Monitor) RecordLateness(now, lateness time.Duration) {
+	// A longer stall is a pause, which says nothing about the next one.
+	if toleratedLateness < lateness && lateness < time.Second {
+		m.lateness.raise(now, min(lateness, maxLateness))
+	}
+}
+
+// GetLateness returns the recent peak of the node's own lateness.
+func (m *Monitor) GetLateness(now time.Duration) time.Duration { return m.lateness.get(now) }
+
+func (l *Link) getLateness(now time.Duration) time.Duration {
+	return max(l.peerLateness, l.monitor.GetLateness(now))
+}
+
+// getStallAllowance returns how long a stall of either node may delay a datagram.
+func (l *Link) getStallAllowance(now time.Duration) time.Duration {
+	return stallFactor * max(l.getLateness(now)-toleratedLateness, 0)
+}
