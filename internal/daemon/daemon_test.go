@@ -119,7 +119,8 @@ func TestNodesJoinAndRunFromTheirOwnFiles(t *testing.T) {
 
 	joined, err := admin.Get(t.Context(), vasterlinev1.KindPop, "lhr")
 	require.NoError(t, err)
-	wireGuardKey, err := pki.LoadNoiseKey(pop.common.CredentialsDirectory, pki.WireGuardKeyFile)
+	credentialsDirectory := filepath.Join(filepath.Dir(pop.configPath), pop.common.CredentialsDirectory)
+	wireGuardKey, err := pki.LoadNoiseKey(credentialsDirectory, pki.WireGuardKeyFile)
 	require.NoError(t, err)
 	assert.Equal(t, wireGuardKey.PublicKey().Bytes(), joined.GetIdentity().WireguardPublicKey)
 	assert.NotEqual(t, wireGuardKey.PublicKey().Bytes(), joined.GetIdentity().PublicKey)
@@ -138,7 +139,7 @@ func TestNodesJoinAndRunFromTheirOwnFiles(t *testing.T) {
 	stopSecond()
 	stopFirst()
 	stopPoP()
-	require.NoError(t, os.Remove(filepath.Join(pop.common.CredentialsDirectory, pki.WireGuardKeyFile))) // An earlier build stored none.
+	require.NoError(t, os.Remove(filepath.Join(credentialsDirectory, pki.WireGuardKeyFile))) // An earlier build stored none.
 	startDaemon(t, pop, &nodeconfig.PoP{}, RunPoP)
 	pop.waitForResponse(t, "/readyz", "ready")
 	pop.waitForResponse(t, "/metrics", "vasterline_pop_leader_connected 0")
