@@ -13,6 +13,8 @@ type pair struct {
 	source, target int
 	shortest       hopList
 	shortestCost   cost
+	// tolerance is how much slower than the best route the flows of a latency class may stay.
+	tolerance tolerance
 }
 
 // getCostLimit excludes routes with more degraded or drained elements than the pair needs.

@@ -5,8 +5,8 @@ import "slices"
 var (
 	// activeTolerance leaves half of the promised 10% or 1 ms for measurement error.
 	activeTolerance = tolerance{percent: 5, micros: 500}
-	// adoptionTolerance applies to the first flows of an idle route. Flows that started at the edge
-	// of activeTolerance would later be moved by noise.
+	// adoptionTolerance applies to the first flows of an idle route, and when the best route has just
+	// recovered. Flows at the edge of activeTolerance would later be moved by noise.
 	adoptionTolerance = tolerance{percent: 2, micros: 250}
 	// idleTolerance is wider because an idle path has few delay samples, and so more noise.
 	idleTolerance = tolerance{percent: 8, micros: 800}
@@ -52,7 +52,7 @@ func (s *searcher) placeLatencyClass(class Class, placements []*placement) (isOv
 // isSettled reports whether all flows of p are on routes that nothing could improve on.
 func (g *graph) isSettled(p *placement) bool {
 	return !p.hasUnplacedFlows() && !slices.ContainsFunc(p.allocations, func(a allocation) bool {
-		return !a.isUnused() && !activeTolerance.accepts(g.computeCost(&a.list), p.shortestCost)
+		return !a.isUnused() && !p.tolerance.accepts(g.computeCost(&a.list), p.shortestCost)
 	})
 }
 
@@ -81,18 +81,20 @@ func (s *searcher) addFlows(class Class, p *placement, utilization float64, curr
 		q := p.newQuery(p.flowBps, utilization)
 		q.costLimit = min(q.costLimit, currentCost)
 		list, bestCost := s.findRoute(&q)
-		if list.isEmpty() || activeTolerance.accepts(currentCost, bestCost) {
+		if list.isEmpty() || p.tolerance.accepts(currentCost, bestCost) {
 			return
 		}
 		index := slices.IndexFunc(p.allocations, func(a allocation) bool {
-			limit := activeTolerance
+			limit := p.tolerance
 			if a.previousBps == 0 && a.isUnused() {
 				limit = adoptionTolerance
 			}
 			return limit.accepts(s.computeCost(&a.list), bestCost) && s.satisfies(&a.list, &q)
 		})
 		if index < 0 {
-			index = p.ensureAllocation(s.adaptProviders(class, list, q))
+			if list = s.adaptProviders(class, list, q); s.computeCost(&list) < currentCost {
+				index = p.ensureAllocation(list)
+			}
 		}
 		if index < 0 {
 			return
@@ -107,7 +109,7 @@ func (s *searcher) improvePlacement(class Class, p *placement) (hasMoved bool) {
 	for index := range p.allocations {
 		current := p.allocations[index]
 		currentCost := s.computeCost(&current.list)
-		if current.isUnused() || activeTolerance.accepts(currentCost, p.shortestCost) {
+		if current.isUnused() || p.tolerance.accepts(currentCost, p.shortestCost) {
 			continue
 		}
 		// The flows must not compete with themselves for a port that both routes use. The

@@ -169,9 +169,14 @@ func (s *solution) prepareIngress(search *searcher, source int, demands []Demand
 }
 
 func (s *searcher) newPair(source, target int) pair {
-	p := pair{source: source, target: target}
+	p := pair{source: source, target: target, tolerance: activeTolerance}
 	if source != target {
 		p.shortest, p.shortestCost = s.findRoute(&query{source: source, target: target, costLimit: infiniteCost})
+	}
+	for index := range p.shortest.hopCount {
+		if s.Path(p.shortest.getHop(index)).HasRecovered {
+			p.tolerance = adoptionTolerance
+		}
 	}
 	return p
 }

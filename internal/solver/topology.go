@@ -24,6 +24,8 @@ type Path struct {
 	// DelayMicros is the base delay, without queueing. It is not negative.
 	DelayMicros int32
 	State       PathState
+	// HasRecovered marks a path that has just come up.
+	HasRecovered bool
 }
 
 // Port is a PoP's connection to one provider.

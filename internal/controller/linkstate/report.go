@@ -29,6 +29,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		return false, err
 	}
 	pop := d.pops[from]
+	isFirstReport := pop.reportedAt.IsZero()
 	hasChanged = !pop.isReporting(receivedAt) || pop.bootID != report.BootId
 	if pop.bootID != report.BootId { // It has lost no peer, and its delays are of another clock.
 		clear(pop.peers)
@@ -48,6 +49,11 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		}
 		if peer.status.isReachable() && !status.isReachable() {
 			d.pops[to].lostAt = receivedAt
+		}
+		for provider, state := range status.states {
+			if state == solver.PathUp && peer.status.states[provider] != state && !isFirstReport {
+				peer.recoveredAt = receivedAt
+			}
 		}
 		hasChanged = hasChanged || peer.status != status
 		peer.status = status

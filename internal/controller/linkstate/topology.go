@@ -11,6 +11,9 @@ import (
 // port. A path that its sender still lists then works, and the failure is one-way.
 const portConfirmationTime = 2500 * time.Millisecond
 
+// recoveryTime lets the delay of a path that has come up settle: a starting PoP's first samples are high.
+const recoveryTime = 2 * time.Second
+
 // BuildTopology filters the samples that arrived since the last call, and returns a new topology.
 func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 	topology := &solver.Topology{
@@ -30,7 +33,7 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 	}
 	d.fitClocks(now)
 	d.filterDelays(now)
-	d.setReportedStates(topology)
+	d.setReportedStates(topology, now)
 	d.inferHeadlessStates(topology)
 	d.applyPortFailures(topology, now)
 	d.setDelays(topology)
@@ -43,14 +46,14 @@ func lowerCapacity(capacityBps *float64, measuredBps uint64) {
 	}
 }
 
-func (d *Database) setReportedStates(topology *solver.Topology) {
+func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 	for from, pop := range d.pops {
 		for to := range pop.peers {
-			status := &pop.peers[to].status
+			status, hasRecovered := &pop.peers[to].status, now.Sub(pop.peers[to].recoveredAt) < recoveryTime
 			for provider := range topology.ProviderCount {
 				path := topology.Path(from, to, provider)
 				if hasPorts := path.CapacityBps > 0 && topology.PoPs[to].Ports[provider].InboundBps > 0; hasPorts {
-					path.State = status.states[provider]
+					path.State, path.HasRecovered = status.states[provider], hasRecovered
 					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
 				}
 			}

@@ -166,3 +166,19 @@ func TestPausedLeaderReportsNoFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsReturnToARecoveredPathForASmallGain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := plannertest.NewModel(t, solvertest.NewMesh(2, 1e8, 1e9, func(_, _, provider int) int32 { return 50_000 + 2000*int32(provider) }))
+		model.EditReport = func(report *controlv1.Report) bool {
+			addDemand(report, 2, solvertest.Voice, 1, 1e5)
+			return true
+		}
+		model.ElectLeader("")
+		for index, state := range []solver.PathState{solver.PathUp, solver.PathDown, solver.PathUp} {
+			solvertest.SetProviderState(model.Topology, 0, state)
+			model.Run(3 * time.Second)
+			assert.EqualValues(t, index%2, model.Tables[1].Find(2, solvertest.Voice).Routes[0].Segments[1].Provider())
+		}
+	})
+}

@@ -1,0 +1,32 @@
+# What uses up the 10%
+
+At 120 PoPs, about half the runs had one call off its best route five seconds after a transit PoP restarted:
+14.7 ms against 12.7. We suspected timing: the route's hold-down, the capacity test of a faster path, or the planner's
+damping. All three guesses were wrong. With every solve's topology saved and compared with the emulator's true delays, the
+restarted PoP had all its paths after 1.3 s, and each epoch reached 98% of the PoPs within 160 ms.
+
+The measurements were off instead. Every hop seemed 0.48 ms too long (median; 0.83 ms at p98). On a 13 ms route the promise
+allows 1.3 ms, and hysteresis took 0.65 ms of that. To compare remedies, we counted the PoP pairs *at risk*: those whose best
+route, as measured and with the hysteresis added, exceeds what the promise allows. That is an upper bound, because a call
+must also sit on a route in the narrow band between the two. Runs had 3,000 sites and half the traffic, on the PlanetLab
+matrices of Zhu, Liu, Niu, Li and Zhao (2017), one run each.
+
+| Of 7,140 pairs, at risk with a hysteresis of | 5% | 3% | 2% | Median error per hop |
+| --- | --- | --- | --- | --- |
+| At first | 275 | 65 | 32 | 0.47 ms |
+| Ages taken after reading the sockets | 116 | 19 | 3 | 0.40 ms |
+
+## The error
+
+- **Wrong guess: too few samples.** An idle path has 2 samples a second and a busy one 100, so its minimum is higher. We planned
+  to subtract a multiple of each path's noise. But the error did not depend on the noise at all (0.43 to 0.48 ms in every bin).
+- **A bug.** A datagram's age in the kernel was computed before the sockets were read, and subtracted from a clock reading taken
+  after. The read time became path delay, most of all into the busiest PoPs, which are the best transit PoPs.
+- **One send time for a whole `sendmmsg`.** The hundredth datagram leaves a millisecond after its timestamp.
+- **The emulator** releases datagrams in batches, so even the luckiest one waits. That is real delay, but the checker does not count it.
+
+## The hysteresis
+
+- **3% everywhere** failed two planner tests: with 1 ms of jitter a steady network made an epoch, and an election moved a call.
+- **Two thresholds**, chosen. A call is left on a worse route mainly when a better one comes back. For 2 s after a path of a pair's
+  best route comes up, the threshold is 2%; against noise it stays 5%.
