@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,7 +96,8 @@ func newEndpointPool(options Options, tlsConfig *tls.Config) (*endpointPool, err
 	}
 	for _, endpoint := range options.Endpoints {
 		address := strings.TrimSuffix(strings.TrimPrefix(endpoint, "https://"), "/")
-		if _, _, err := net.SplitHostPort(address); err != nil {
+		_, port, _ := net.SplitHostPort(address) // The port is empty after an error.
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 			return nil, fmt.Errorf("API endpoint %q is not host:port", endpoint)
 		}
 		pool.addresses = append(pool.addresses, address)

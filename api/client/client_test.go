@@ -96,6 +96,14 @@ func TestUnknownOutcomeOutranksLaterRefusals(t *testing.T) {
 	})
 }
 
+// One endpoint now belongs to another cluster, and the other is electing a leader.
+func TestOneUntrustedEndpointDoesNotEndRetries(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{codes: slices.Repeat([]connect.Code{connect.CodeUnavailable}, 2)})
+	foreign, _ := startServer(t, pki.RoleController, &scriptedService{})
+	options.Endpoints = append(options.Endpoints, foreign.URL)
+	require.NoError(t, applyOnce(t, options))
+}
+
 func TestPopCannotImpersonateReplica(t *testing.T) {
 	service := &scriptedService{}
 	_, options := startServer(t, pki.RolePoP, service)

@@ -104,6 +104,8 @@ func (p *endpointPool) retry(ctx context.Context, attempt func() (done bool, err
 		}
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 			untrustedCount++
+		} else {
+			untrustedCount = 0
 		}
 		if p.disableRetries || untrustedCount == len(p.addresses) {
 			return result
