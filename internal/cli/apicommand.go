@@ -62,9 +62,12 @@ func newAPICommandWithTimeout(command *cobra.Command, timeout time.Duration, run
 	flags := command.Flags()
 	profilePath := flags.String("profile", "", "client profile `file` (default: $VASTERLINE_PROFILE, the user's, the local controller's, or a running lab's)")
 	endpoints := flags.StringSlice("endpoint", nil, "API `host:port` to use instead of the profile's")
-	format := flags.StringP("output", "o", formatTable, "output `format`: table, json or yaml")
+	format := addOutputFlag(command)
 	flags.DurationVar(&timeout, "timeout", timeout, "time limit, including retries; 0 disables it")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if timeout < 0 {
+			return fmt.Errorf("--timeout: expected 0 or more, found %s", timeout)
+		}
 		call := &apiCall{arguments: arguments, stdin: command.InOrStdin(), stderr: command.ErrOrStderr()}
 		if call.printer, err = newPrinter(command.OutOrStdout(), *format); err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -52,32 +51,23 @@ func newBatchCommand(command *cobra.Command, build func(context.Context, *apiCal
 	})
 }
 
-func (b *batch) readFiles(paths []string, stdin io.Reader) error {
+func (b *batch) readFiles(ctx context.Context, paths []string, stdin io.Reader) (err error) {
 	for _, path := range paths {
-		content, err := readInput(path, stdin)
+		var content []byte
+		if path == "-" {
+			path = stdinName
+			content, err = readStdin(ctx, stdin)
+		} else {
+			content, err = yamlfile.ReadTextFile(path)
+		}
 		if err != nil {
 			return err
-		}
-		if path == "-" {
-			path = "stdin"
 		}
 		if err := b.files.AddFile(path, content); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func readInput(path string, stdin io.Reader) ([]byte, error) {
-	if path == "-" {
-		return yamlfile.ReadText("stdin", stdin)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return yamlfile.ReadText(path, file)
 }
 
 func newApplyCommand() *cobra.Command {
@@ -88,8 +78,8 @@ func newApplyCommand() *cobra.Command {
 	}
 	paths := command.Flags().StringArrayP("file", "f", nil, "YAML `file`, or - for standard input; may be repeated")
 	cobra.CheckErr(command.MarkFlagRequired("file"))
-	return newBatchCommand(command, func(_ context.Context, call *apiCall, b *batch) error {
-		err := b.readFiles(*paths, call.stdin)
+	return newBatchCommand(command, func(ctx context.Context, call *apiCall, b *batch) error {
+		err := b.readFiles(ctx, *paths, call.stdin)
 		for _, object := range b.files.Objects {
 			b.add(&vasterlinev1.Operation{Action: &vasterlinev1.Operation_Put{Put: object}})
 		}
@@ -100,14 +90,14 @@ func newApplyCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete (KIND NAME... | -f FILE)", Short: "Delete objects, as one transaction"}
 	paths := command.Flags().StringArrayP("file", "f", nil, "delete the objects that this YAML `file` names; may be repeated")
-	return newBatchCommand(command, func(_ context.Context, call *apiCall, b *batch) error {
+	return newBatchCommand(command, func(ctx context.Context, call *apiCall, b *batch) error {
 		if len(*paths) == 0 && len(call.arguments) >= 2 {
 			return b.addForEachName(call.arguments, vasterlinev1.NewDelete)
 		}
 		if len(*paths) == 0 || len(call.arguments) > 0 {
 			return errors.New("expected either KIND NAME... or -f FILE")
 		}
-		err := b.readFiles(*paths, call.stdin)
+		err := b.readFiles(ctx, *paths, call.stdin)
 		for _, object := range b.files.Objects {
 			b.add(vasterlinev1.NewDelete(object.GetKindAndName()))
 		}

@@ -38,15 +38,7 @@ func newLabCommand() *cobra.Command {
 			},
 		})
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return markBadInput(err) })
-	for _, subcommand := range command.Commands() {
-		checkArguments := subcommand.Args
-		subcommand.Args = func(command *cobra.Command, arguments []string) error {
-			if err := checkArguments(command, arguments); err != nil {
-				return markBadInput(fmt.Errorf("%w; usage: %s", err, command.UseLine()))
-			}
-			return nil
-		}
-	}
+	wrapArgumentErrors(command, func(_ *cobra.Command, err error) error { return markBadInput(err) })
 	return command
 }
 

@@ -26,7 +26,7 @@ func addLabDirectoryFlag(command *cobra.Command) *string {
 func newLabStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "List the processes and namespace sites of a running lab", Args: cobra.NoArgs}
 	directory := addLabDirectoryFlag(command)
-	format := command.Flags().StringP("output", "o", formatTable, "output `format`: table, json or yaml")
+	format := addOutputFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		output, err := newPrinter(command.OutOrStdout(), *format)
 		if err != nil {

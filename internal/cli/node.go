@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"vasterline.dev/vasterline/internal/nodeconfig"
-	"vasterline.dev/vasterline/internal/yamlfile"
 )
 
 // addConfigFlag adds the path of the configuration file of role: controller, pop or edge.
@@ -60,7 +59,7 @@ TOKEN is a single-use join token, or "-" to read one from standard input.`,
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		token := []byte(arguments[0])
 		if arguments[0] == "-" {
-			if token, err = yamlfile.ReadText("standard input", command.InOrStdin()); err != nil {
+			if token, err = readStdin(command.Context(), command.InOrStdin()); err != nil {
 				return err
 			}
 		}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -135,4 +137,25 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 		assert.Equal(t, expected, restored.runCommand("export"))
 		replica.Stop()
 	}
+}
+
+func TestInvalidArgumentsAreExplained(t *testing.T) {
+	session, _ := startOperatorSession(t)
+	for commandLine, expected := range map[string]string{
+		"apply sites.yaml":                    "usage: vasterline apply -f FILE",
+		"get sites --timeout -1s":             "--timeout: expected 0 or more",
+		"get sites --endpoint 127.0.0.1:port": "is not host:port",
+	} {
+		require.Contains(t, session.runWithInput(1, "", strings.Fields(commandLine)...), expected)
+	}
+	require.Equal(t, exitBadInput, Run([]string{"lab", "run"}, nil, io.Discard, io.Discard))
+}
+
+func TestSignalInterruptsReadingStdin(t *testing.T) {
+	stdin, writer := io.Pipe()
+	defer writer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := readStdin(ctx, stdin)
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,10 @@ const (
 	formatJSON  = "json"
 	formatYAML  = "yaml"
 )
+
+func addOutputFlag(command *cobra.Command) *string {
+	return command.Flags().StringP("output", "o", formatTable, "output `format`: table, json or yaml")
+}
 
 // printer writes results in the format of --output.
 type printer struct {

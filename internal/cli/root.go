@@ -49,5 +49,24 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newControllerCommand(), newPoPCommand(), newEdgeCommand())
 	root.AddCommand(newOperatorCommands()...)
 	root.AddCommand(newLabCommand(), newVersionCommand())
+	wrapArgumentErrors(root, func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+	})
 	return root
+}
+
+// wrapArgumentErrors applies to every descendant of parent that has no subcommands.
+func wrapArgumentErrors(parent *cobra.Command, wrapError func(*cobra.Command, error) error) {
+	for _, command := range parent.Commands() {
+		if checkArguments := command.Args; command.HasSubCommands() {
+			wrapArgumentErrors(command, wrapError)
+		} else if checkArguments != nil {
+			command.Args = func(command *cobra.Command, arguments []string) error {
+				if err := checkArguments(command, arguments); err != nil {
+					return wrapError(command, err)
+				}
+				return nil
+			}
+		}
+	}
 }

@@ -29,12 +29,7 @@ type Document struct {
 
 // Read decodes the only document of the file at path into target, which is a pointer.
 func Read(path string, target any) (*Document, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := ReadText(path, file)
+	text, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +50,16 @@ func Parse(fileName string, data []byte, target any) (*Document, error) {
 	}
 	document := &Document{FileName: fileName, Root: roots[0]}
 	return document, document.Decode(target)
+}
+
+// ReadTextFile is ReadText for the file at path.
+func ReadTextFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return ReadText(path, file)
 }
 
 // ReadText returns the content of reader as UTF-8 without a byte order mark.

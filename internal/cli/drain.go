@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+)
+
+func formatDrainTarget(pop, provider string) string {
+	if provider == "" {
+		return "pop " + pop
+	}
+	return fmt.Sprintf("port %s of pop %s", provider, pop)
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{Use: "drain NAME", Short: "Move traffic off a PoP or port, and wait until it is safe to stop", Args: cobra.ExactArgs(1)}
+	provider := command.Flags().String("provider", "", "drain only the port on this provider")
+	return newMaintenanceCommand(command, func(_ context.Context, call *apiCall) (*maintenanceStep, error) {
+		name := call.arguments[0]
+		return &maintenanceStep{
+			operation: vasterlinev1.NewSetDrained(name, *provider, true),
+			query:     &vasterlinev1.GetNetworkStatusRequest{Pop: name},
+			describePending: func(status *vasterlinev1.GetNetworkStatusResponse) string {
+				return describeDrain(status.Pops[0], *provider)
+			},
+			completionMessage: formatDrainTarget(name, *provider) + " is drained and safe to stop",
+		}, nil
+	})
+}
+
+func describeDrain(pop *vasterlinev1.PopStatus, provider string) string {
+	drain, traffic := pop.Drain, fmt.Sprintf(", %d packets/s", pop.CustomerPacketsPerSecond)
+	for _, port := range pop.Ports {
+		if port.Provider == provider {
+			drain, traffic = port.Drain, ""
+		}
+	}
+	switch {
+	case drain == nil:
+		return "the current routes do not include the drain"
+	case drain.SafeToStop:
+		return ""
+	}
+	return fmt.Sprintf("%d PoPs to update, %d routes without an alternative%s", drain.PendingPopCount, drain.RouteCount, traffic)
+}
+
+func newUndrainCommand() *cobra.Command {
+	command := &cobra.Command{Use: "undrain NAME", Short: "Return a PoP or port to service", Args: cobra.ExactArgs(1)}
+	provider := command.Flags().String("provider", "", "undrain only the port on this provider")
+	return newMaintenanceCommand(command, func(ctx context.Context, call *apiCall) (*maintenanceStep, error) {
+		name := call.arguments[0]
+		object, err := call.Get(ctx, vasterlinev1.KindPop, name)
+		return &maintenanceStep{
+			operation: vasterlinev1.NewSetDrained(name, *provider, false),
+			query:     &vasterlinev1.GetNetworkStatusRequest{},
+			describePending: func(status *vasterlinev1.GetNetworkStatusResponse) string {
+				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == name && isPoPReady(pop, status) }
+				if object.GetIdentity() != nil && !slices.ContainsFunc(status.Pops, isReady) {
+					return "pop " + name + " is not up with the current routes"
+				}
+				return ""
+			},
+			completionMessage: formatDrainTarget(name, *provider) + " is undrained",
+		}, err
+	})
+}

@@ -1,0 +1,19 @@
+package config
+
+// boundedLog keeps the newest entries. An append never overwrites an element, so older copies of
+// the log stay valid, provided that only the newest copy is appended to.
+type boundedLog[T any] struct {
+	entries     []T
+	weights     []int
+	totalWeight int
+}
+
+// append adds entry, and drops the oldest entries while the rest weigh at least minWeight.
+func (l *boundedLog[T]) append(entry T, weight, minWeight int) {
+	l.entries, l.weights = append(l.entries, entry), append(l.weights, weight)
+	l.totalWeight += weight
+	for l.totalWeight-l.weights[0] >= minWeight {
+		l.totalWeight -= l.weights[0]
+		l.entries, l.weights = l.entries[1:], l.weights[1:]
+	}
+}
