@@ -3,7 +3,7 @@
 ## Problem
 
 The controller matters most while a provider is down, which is exactly when a connection on that provider
-stalls. Raft starts an election after 800 ms of silence. The leader has 20 Mbit/s each way for 120 PoPs, and
+stalls. Raft starts an election after 450 ms of silence. The leader has 20 Mbit/s each way for 120 PoPs, and
 their reports alone (5 KB, twice a second) are 9.6 Mbit/s.
 
 ## Options

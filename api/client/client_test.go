@@ -88,7 +88,7 @@ func TestUnknownOutcomeOutranksLaterRefusals(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*retryInterval)
 		defer cancel()
 		nextErr := context.DeadlineExceeded
-		err := (&endpointPool{addresses: []string{"unused"}}).retry(ctx, func() (done bool, err error) {
+		err := (&endpointPool{addresses: []string{"unused"}}).runAttempts(ctx, func() (done bool, err error) {
 			err, nextErr = nextErr, errNotSent
 			return false, err
 		})

@@ -70,7 +70,7 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 			defer cancel()
 		}
 		timeout := firstAttemptTimeout
-		err = p.retry(ctx, func() (done bool, err error) {
+		err = p.runAttempts(ctx, func() (done bool, err error) {
 			if p.disableRetries {
 				response, err = next(ctx, request)
 				return !isRetryable(err), err
@@ -87,9 +87,9 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 	}
 }
 
-// retry runs attempt on one replica after another until it is done or ctx ends. An unknown
+// runAttempts runs attempt on one replica after another until it is done or ctx ends. An unknown
 // outcome takes precedence over later refusals, because that attempt may still be applied.
-func (p *endpointPool) retry(ctx context.Context, attempt func() (done bool, err error)) error {
+func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done bool, err error)) error {
 	var result error
 	untrustedCount := 0
 	for {
@@ -123,7 +123,7 @@ func receiveWithRetries[Message any](
 	open func(context.Context) (*connect.ServerStreamForClient[Message], error),
 	handle func(*Message) error,
 ) error {
-	return pool.retry(ctx, func() (bool, error) {
+	return pool.runAttempts(ctx, func() (bool, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		stream, err := open(ctx)
 		if err != nil {

@@ -22,7 +22,7 @@ type batch struct {
 	files manifest.Set
 }
 
-func (b *batch) add(operation *vasterlinev1.Operation) {
+func (b *batch) addOperation(operation *vasterlinev1.Operation) {
 	b.request.Operations = append(b.request.Operations, operation)
 }
 
@@ -81,7 +81,7 @@ func newApplyCommand() *cobra.Command {
 	return newBatchCommand(command, func(ctx context.Context, call *apiCall, b *batch) error {
 		err := b.readFiles(ctx, *paths, call.stdin)
 		for _, object := range b.files.Objects {
-			b.add(&vasterlinev1.Operation{Action: &vasterlinev1.Operation_Put{Put: object}})
+			b.addOperation(&vasterlinev1.Operation{Action: &vasterlinev1.Operation_Put{Put: object}})
 		}
 		return err
 	})
@@ -99,7 +99,7 @@ func newDeleteCommand() *cobra.Command {
 		}
 		err := b.readFiles(ctx, *paths, call.stdin)
 		for _, object := range b.files.Objects {
-			b.add(vasterlinev1.NewDelete(object.GetKindAndName()))
+			b.addOperation(vasterlinev1.NewDelete(object.GetKindAndName()))
 		}
 		return err
 	})
@@ -121,7 +121,7 @@ func newRevokeCommand() *cobra.Command {
 func (b *batch) addForEachName(arguments []string, newOperation func(kind, name string) *vasterlinev1.Operation) error {
 	kind, err := parseKind(arguments[0])
 	for _, name := range arguments[1:] {
-		b.add(newOperation(kind, name))
+		b.addOperation(newOperation(kind, name))
 	}
 	return err
 }

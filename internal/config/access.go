@@ -13,7 +13,7 @@ import (
 
 // Authorize returns the token with id if it exists, has not expired and has one of roles.
 func (s *State) Authorize(id *statev1.TokenId, now time.Time, roles []vasterlinev1.Token_Role) (*vasterlinev1.Token, error) {
-	token, err := s.authenticate(id, now)
+	token, err := s.authenticateToken(id, now)
 	if err == nil {
 		err = requireRole(token, roles...)
 	}

@@ -68,7 +68,7 @@ func (t *transaction) buildAuditEntry(command *statev1.Command) *vasterlinev1.Au
 }
 
 func (s *State) appendAuditEntry(entry *vasterlinev1.AuditEntry) {
-	s.audit.append(entry, len(entry.Changes), retainedAuditChanges)
+	s.audit.appendEntry(entry, len(entry.Changes), retainedAuditChanges)
 }
 
 // ListAuditEntries returns one page of entries, reduced to the changes that match request and

@@ -8,8 +8,8 @@ type boundedLog[T any] struct {
 	totalWeight int
 }
 
-// append adds entry, and drops the oldest entries while the rest weigh at least minWeight.
-func (l *boundedLog[T]) append(entry T, weight, minWeight int) {
+// appendEntry adds entry, and drops the oldest entries while the rest weigh at least minWeight.
+func (l *boundedLog[T]) appendEntry(entry T, weight, minWeight int) {
 	l.entries, l.weights = append(l.entries, entry), append(l.weights, weight)
 	l.totalWeight += weight
 	for l.totalWeight-l.weights[0] >= minWeight {

@@ -65,7 +65,7 @@ func checkOverlap(prefix, other sitePrefix, widerSite *vasterlinev1.Site) *Error
 	if other.site == nil {
 		return nil
 	}
-	value, otherValue := prefix.parse(), other.parse()
+	value, otherValue := prefix.parsePrefix(), other.parsePrefix()
 	if value == otherValue {
 		return newFieldError(formatElement("prefixes", prefix.index), "%s is already a prefix of site %q", value, other.site.Name)
 	}

@@ -31,10 +31,12 @@ type sitePrefix struct {
 	index int
 }
 
-func (p sitePrefix) parse() netip.Prefix { return netip.MustParsePrefix(p.site.Prefixes[p.index]) }
+func (p sitePrefix) parsePrefix() netip.Prefix {
+	return netip.MustParsePrefix(p.site.Prefixes[p.index])
+}
 
 func (p sitePrefix) buildKey() string {
-	prefix := p.parse()
+	prefix := p.parsePrefix()
 	key := make([]byte, 0, 160)
 	key = append(append(key, p.site.Tenant...), separator...)
 	key = append(append(key, byte(prefix.Addr().BitLen())), prefix.Addr().AsSlice()...)

@@ -109,12 +109,12 @@ func (m *Machine) Apply(entry []byte) any {
 		return result
 	}
 	t := newTransaction(m.State())
-	if err := t.execute(command); err != nil {
+	if err := t.executeCommand(command); err != nil {
 		t.next = t.base.clone()
 		t.result = &statev1.Result{ErrorCode: uint32(err.Code), Violation: err.Violation}
 	} else {
 		if len(t.changes) > 0 {
-			t.next.history.append(t.changes, estimateBytes(t.changes), retainedHistoryBytes)
+			t.next.history.appendEntry(t.changes, estimateBytes(t.changes), retainedHistoryBytes)
 		}
 		if len(t.auditChanges) > 0 {
 			t.next.appendAuditEntry(t.buildAuditEntry(command))
@@ -129,7 +129,7 @@ func (m *Machine) Apply(entry []byte) any {
 		if retained := t.next.results.entries; len(retained) == retainedResults {
 			delete(m.results, requestKey(retained[0].RequestKey))
 		}
-		t.next.results.append(t.result, 1, retainedResults)
+		t.next.results.appendEntry(t.result, 1, retainedResults)
 		m.results[key] = t.result
 	}
 	m.publishState(t.next)
@@ -153,18 +153,18 @@ func (s *State) Preview(command *statev1.Command) (*vasterlinev1.ApplyResponse, 
 		return nil, err
 	}
 	t := newTransaction(s)
-	if err := t.execute(command); err != nil {
+	if err := t.executeCommand(command); err != nil {
 		return nil, err
 	}
 	t.result.Summary.Changes = t.changes
 	return t.result.Summary, nil
 }
 
-// execute authenticates inside the state machine, so that no write is ordered after the deletion
+// executeCommand authenticates inside the state machine, so that no write is ordered after the deletion
 // of its token.
-func (t *transaction) execute(command *statev1.Command) (err *Error) {
+func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	t.now = time.Unix(0, command.UnixTimeNs)
-	if t.actor, err = t.base.authenticate(command.Token, t.now); err != nil {
+	if t.actor, err = t.base.authenticateToken(command.Token, t.now); err != nil {
 		return err
 	}
 	switch request := command.Request.(type) {
@@ -184,5 +184,5 @@ func (t *transaction) execute(command *statev1.Command) (err *Error) {
 	if err != nil {
 		return err
 	}
-	return t.finish()
+	return t.finalizeState()
 }

@@ -34,7 +34,7 @@ var invalidOperations = map[string]string{
 	`delete {kind: "class" name: "default"}`: `class "default": cannot be deleted`,
 	`set_drained {pop: "iad" provider: "b"}`: `pop "iad": ports: the PoP has no port on provider "b"`,
 
-	`put {class {name: "x" objective: LATENCY copies: 3}}`:               `class "x": copies: must be between 1 and 2, got 3`,
+	`put {class {name: "x" objective: LATENCY copies: 3}}`:               `class "x": copies: must be between 1 and 2, found 3`,
 	`put {site {name: "acme-1" tenant: "globex"}}`:                       `site "acme-1": tenant: cannot change from "acme" to "globex"`,
 	`put {site {name: "x" tenant: "acme" pops: "ams"}}`:                  `site "x": pops: pop "ams" does not exist`,
 	`put {site {name: "x" tenant: "acme" pops: ["iad", "iad"]}}`:         `site "x": pops[1]: the secondary PoP must differ`,
@@ -46,14 +46,14 @@ var invalidOperations = map[string]string{
 
 	`put {site {name: "x" tenant: "acme" class_rates_mbps {key: "voice" value: nan}}}`:       `site "x": class_rates_mbps.voice: must be between`,
 	`put {pop {name: "x" ports {provider: "a" address: "0.0.0.0:1"}}}`:                       `pop "x": ports[0].address: "0.0.0.0:1" is not a unicast`,
-	`put {pop {name: "x" ports {provider: "a" address: "192.0.2.9:1"}}}`:                     `pop "x": ports[0].capacity_mbps: must be between 0.001 and 10000000, got 0`,
+	`put {pop {name: "x" ports {provider: "a" address: "192.0.2.9:1"}}}`:                     `pop "x": ports[0].capacity_mbps: must be between 0.001 and 10000000, found 0`,
 	`put {pop {name: "x" ports {provider: "a" address: "192.0.2.1:7000" capacity_mbps: 1}}}`: `pop "x": ports[0].address: pop "iad" already has the address 192.0.2.1:7000`,
 	`put {policy {name: "x" tenant: "acme" rules {}}}`:                                       `policy "x": rules[0]: exactly one of class and deny`,
 	`put {policy {name: "x" tenant: "acme" rules {class: "gold"}}}`:                          `policy "x": rules[0].class: class "gold" does not exist`,
 	`put {policy {name: "x" tenant: "acme" rules {deny: true dscp: "XX"}}}`:                  `policy "x": rules[0].dscp[0]:`,
 	`put {policy {name: "x" tenant: "acme" rules {deny: true source_sites: "globex-1"}}}`:    `policy "x": rules[0].source_sites: tenant "acme" has no site "globex-1"`,
 	`put {policy {name: "default" rules {deny: true source_sites: "acme-1"}}}`:               `policy "default": rules[0].source_sites: a policy without a tenant`,
-	`set_identity {object {kind: "site" name: "acme-1"} public_key: "x"}`:                    `site "acme-1": public_key: an X25519 key has 32 bytes, got 1`,
+	`set_identity {object {kind: "site" name: "acme-1"} public_key: "x"}`:                    `site "acme-1": public_key: an X25519 key has 32 bytes, found 1`,
 	`set_identity {object {kind: "site" name: "globex-1"} ` + testKey + `}`:                  `site "globex-1": pops: a site with an identity needs`,
 
 	`set_identity {object {kind: "pop" name: "iad"} ` + testKey + `}} operations {set_identity {object {kind: "site" name: "acme-1"} ` + testKey + `}`: `pop "iad": identity.public_key: site "acme-1" already has the key`,
@@ -189,7 +189,7 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		command.Token = NewTokenID(c.token)
-		if transaction := newTransaction(c.machine.State()); transaction.execute(command) == nil {
+		if transaction := newTransaction(c.machine.State()); transaction.executeCommand(command) == nil {
 			_, err := policy.NewTable().Apply(transaction.next.UpdateSince(1, 0))
 			require.NoError(t, err)
 			marshalState(t, transaction.next)

@@ -25,7 +25,7 @@ func (m siteModel) isValid() bool {
 	}
 	for _, outer := range prefixes {
 		for _, inner := range prefixes {
-			a, b := outer.parse(), inner.parse()
+			a, b := outer.parsePrefix(), inner.parsePrefix()
 			if outer != inner && outer.site.Tenant == inner.site.Tenant && a.Overlaps(b) &&
 				(a == b || a.Bits() < b.Bits() && !outer.site.AllowNestedPrefixes) {
 				return false

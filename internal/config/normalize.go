@@ -64,14 +64,14 @@ func validateLength(field string, length, limit int) *Error {
 
 func validatePublicKey(field string, key []byte) *Error {
 	if len(key) != publicKeyBytes {
-		return newFieldError(field, "an X25519 key has %d bytes, got %d", publicKeyBytes, len(key))
+		return newFieldError(field, "an X25519 key has %d bytes, found %d", publicKeyBytes, len(key))
 	}
 	return nil
 }
 
 func validateRange(field string, value, minimum, maximum float64) *Error {
 	if math.IsNaN(value) || value < minimum || value > maximum {
-		return newFieldError(field, "must be between %.10g and %.10g, got %.10g", minimum, maximum, value)
+		return newFieldError(field, "must be between %.10g and %.10g, found %.10g", minimum, maximum, value)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func NewInitialState() (*State, error) {
 			{Name: "bulk", Dscp: []string{"CS1", "LE"}, Class: "bulk"},
 		}}),
 	}
-	if err := cmp.Or(t.applyOperations(operations), t.finish()); err != nil {
+	if err := cmp.Or(t.applyOperations(operations), t.finalizeState()); err != nil {
 		return nil, err
 	}
 	return t.next, nil
@@ -94,7 +94,7 @@ func UnmarshalState(data []byte) (*State, error) {
 		state.appendAuditEntry(entry)
 	}
 	for _, result := range snapshot.Results {
-		state.results.append(result, 1, retainedResults)
+		state.results.appendEntry(result, 1, retainedResults)
 	}
 	return state, nil
 }

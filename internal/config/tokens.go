@@ -54,7 +54,7 @@ func (s *State) ListTokens(reader *vasterlinev1.Token) []*vasterlinev1.Token {
 	return tokens
 }
 
-func (s *State) authenticate(id *statev1.TokenId, now time.Time) (*vasterlinev1.Token, *Error) {
+func (s *State) authenticateToken(id *statev1.TokenId, now time.Time) (*vasterlinev1.Token, *Error) {
 	token := s.FindToken(id)
 	if token == nil {
 		return nil, newError(connect.CodeUnauthenticated, "token %q was deleted, replaced or already used", id.GetName())
@@ -68,7 +68,7 @@ func (s *State) authenticate(id *statev1.TokenId, now time.Time) (*vasterlinev1.
 func (t *transaction) createTokens(request *vasterlinev1.CreateTokensRequest) *Error {
 	lifetime := request.Lifetime.AsDuration()
 	if request.Lifetime != nil && lifetime <= 0 {
-		return newFieldError("lifetime", "must be positive, got %s", lifetime)
+		return newFieldError("lifetime", "must be positive, found %s", lifetime)
 	}
 	for _, token := range request.Tokens {
 		token.Name = GetTokenName(token)

@@ -55,8 +55,8 @@ func (t *transaction) editObject(key objectKey) (*vasterlinev1.Object, *Error) {
 	return object, nil
 }
 
-// finish indexes the written objects and validates the end state.
-func (t *transaction) finish() *Error {
+// finalizeState indexes the written objects and validates the end state.
+func (t *transaction) finalizeState() *Error {
 	summary := &vasterlinev1.ApplyResponse{}
 	var changedKeys []objectKey
 	for _, key := range t.writtenKeys {

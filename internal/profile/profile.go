@@ -32,7 +32,7 @@ func Read(path string) (client.Options, error) {
 		return client.Options{}, err
 	}
 	if content.Version != formatVersion {
-		return client.Options{}, document.Errorf("version", "must be %d, got %d", formatVersion, content.Version)
+		return client.Options{}, document.Errorf("version", "must be %d, found %d", formatVersion, content.Version)
 	}
 	return client.Options{Endpoints: content.Endpoints, Token: content.Token, CACertificate: []byte(content.CACertificate)}, nil
 }

@@ -84,7 +84,7 @@ func addCaller(ctx context.Context, command *statev1.Command) *statev1.Command {
 }
 
 // proposeCommand replicates a write. The state machine authorizes it; the checks here only keep
-// hopeless commands out of the log.
+// commands that are certain to fail out of the log.
 func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *statev1.Command) (*statev1.Result, error) {
 	entry, err := config.EncodeCommand(addCaller(ctx, command))
 	if err != nil {

@@ -72,16 +72,16 @@ func (c *checker) checkWriteAvailability() {
 	// Some replicas may be cut off. With 3 of 7, this many random writes all reach those once in 10^7.
 	const minWriteCount = 20
 	for _, interval := range c.stable {
-		failedCount, isAnswered := 0, false
+		writeCount, hasAppliedWrite := 0, false
 		for index := range c.Config.Operations {
 			if write := &c.Config.Operations[index]; write.IsWrite() && interval.Contains(write.Start) && interval.Contains(write.End) {
-				failedCount++
-				isAnswered = isAnswered || write.Outcome == client.Applied
+				writeCount++
+				hasAppliedWrite = hasAppliedWrite || write.Outcome == client.Applied
 			}
 		}
-		if !isAnswered && failedCount >= minWriteCount && c.findPhase(interval.Start).hasIntactQuorum && !c.isMajorityDamaged(interval.Start) {
+		if !hasAppliedWrite && writeCount >= minWriteCount && c.findPhase(interval.Start).hasIntactQuorum && !c.isMajorityDamaged(interval.Start) {
 			c.addViolation(report.DurableConfig, interval.Start, nil,
-				"none of %d writes was acknowledged while the run was stable and a majority existed", failedCount)
+				"none of %d writes was acknowledged while the run was stable and a majority existed", writeCount)
 		}
 	}
 }

@@ -20,13 +20,13 @@ func (c *checker) findInstallationTimes() map[installation]time.Duration {
 	times := map[installation]time.Duration{}
 	for _, trace := range c.Run.Wire.Traces {
 		for _, stamp := range trace.Stamps {
-			lowerValue(times, installation{getIngress(stamp.Segments), stamp.Epoch}, stamp.Start)
+			storeMinimum(times, installation{getIngress(stamp.Segments), stamp.Epoch}, stamp.Start)
 		}
 	}
 	return times
 }
 
-func lowerValue[K comparable](times map[K]time.Duration, key K, at time.Duration) {
+func storeMinimum[K comparable](times map[K]time.Duration, key K, at time.Duration) {
 	if first, found := times[key]; !found || at < first {
 		times[key] = at
 	}
@@ -36,7 +36,7 @@ func lowerValue[K comparable](times map[K]time.Duration, key K, at time.Duration
 func listNewEpochsMs(installedAt map[installation]time.Duration, interval evidence.Interval) []float64 {
 	firstTimes, offsetsMs := map[wire.Epoch]time.Duration{}, []float64{}
 	for installed, at := range installedAt {
-		lowerValue(firstTimes, installed.epoch, at)
+		storeMinimum(firstTimes, installed.epoch, at)
 	}
 	for _, at := range firstTimes {
 		if interval.Contains(at) {
@@ -55,7 +55,7 @@ func (c *checker) measureRepair(installedAt map[installation]time.Duration, inte
 			before, after := trace.Stamps[index-1], trace.Stamps[index]
 			pop, current := getIngress(after.Segments), c.findPhase(after.Start)
 			if at := installedAt[installation{pop, after.Epoch}]; interval.Contains(at) && before.Epoch != after.Epoch &&
-				current.namesDownPath(before.Segments) && !current.namesDownPath(after.Segments) {
+				current.hasDownPath(before.Segments) && !current.hasDownPath(after.Segments) {
 				repairsMs[pop], epochs[after.Epoch] = max(repairsMs[pop], toMilliseconds(at-interval.Start)), true
 			}
 		}
@@ -64,7 +64,7 @@ func (c *checker) measureRepair(installedAt map[installation]time.Duration, inte
 	return report.Repair{Ms: summarizeValues(repairsMs), Epochs: len(epochs)}
 }
 
-func (p *phase) namesDownPath(list wire.SegmentList) bool {
+func (p *phase) hasDownPath(list wire.SegmentList) bool {
 	for hop := range iterateHops(list) {
 		if hop.Provider < len(p.network.Providers) && p.getPath(hop).Down {
 			return true

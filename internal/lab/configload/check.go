@@ -31,7 +31,7 @@ func (r *Result) addViolation(at time.Duration, format string, arguments ...any)
 // Check judges the history. It does no I/O.
 func (h *History) Check() *Result {
 	result := &Result{OutcomeCounts: map[client.Outcome]int{}}
-	sightings := h.findSightings()
+	observations := h.findObservations()
 	for index := range h.Operations {
 		operation := &h.Operations[index]
 		if !operation.IsWrite() {
@@ -42,11 +42,11 @@ func (h *History) Check() *Result {
 			continue
 		}
 		result.OutcomeCounts[operation.Outcome]++
-		if first, isApplied := sightings[operation.Value]; isApplied {
+		if first, isApplied := observations[operation.Value]; isApplied {
 			h.checkAppliedWrite(result, operation, first.time)
 		}
 	}
-	h.checkRegisters(result, sightings)
+	h.checkRegisters(result, observations)
 	result.IsLinearizable = len(result.Violations) == 0
 	for index := range h.Operations {
 		if write := &h.Operations[index]; write.Outcome == client.Invalid {
@@ -56,31 +56,31 @@ func (h *History) Check() *Result {
 	return result
 }
 
-// sighting is the first proof that a write was applied.
-type sighting struct {
+// observation is the first proof that a write was applied.
+type observation struct {
 	time     time.Duration
 	revision uint64
 }
 
-// findSightings returns an element for each write that was acknowledged or seen.
-func (h *History) findSightings() map[WriteID]sighting {
-	sightings := map[WriteID]sighting{}
-	addSighting := func(version Version, at time.Duration) {
-		if earliest, found := sightings[version.Value]; !found || at < earliest.time {
-			sightings[version.Value] = sighting{at, version.Revision}
+// findObservations returns an element for each write that was acknowledged or seen.
+func (h *History) findObservations() map[WriteID]observation {
+	observations := map[WriteID]observation{}
+	addObservation := func(version Version, at time.Duration) {
+		if earliest, found := observations[version.Value]; !found || at < earliest.time {
+			observations[version.Value] = observation{at, version.Revision}
 		}
 	}
 	for _, operation := range h.Operations {
 		if operation.Kind == Read || operation.Outcome == client.Applied {
-			addSighting(Version{operation.Value, operation.Revision}, operation.End)
+			addObservation(Version{operation.Value, operation.Revision}, operation.End)
 		}
 	}
 	for _, audit := range h.Audits {
 		for _, version := range audit.Markers {
-			addSighting(version, audit.End)
+			addObservation(version, audit.End)
 		}
 	}
-	return sightings
+	return observations
 }
 
 func (h *History) checkAppliedWrite(result *Result, write *Operation, appliedTime time.Duration) {

@@ -19,9 +19,9 @@ const (
 )
 
 // checkRegisters checks the linearizability of each register.
-func (h *History) checkRegisters(result *Result, sightings map[WriteID]sighting) {
+func (h *History) checkRegisters(result *Result, observations map[WriteID]observation) {
 	registers := map[int][]Operation{}
-	for _, operation := range h.resolveOperations(sightings) {
+	for _, operation := range h.resolveOperations(observations) {
 		registers[operation.Register] = append(registers[operation.Register], operation)
 	}
 	for _, register := range slices.Sorted(maps.Keys(registers)) {
@@ -41,14 +41,14 @@ func (h *History) checkRegisters(result *Result, sightings map[WriteID]sighting)
 // outcome would double Porcupine's search, so it is either applied, because it was seen, or left
 // out, because the final audit shows that it had no effect. Without a final audit, the history is
 // cut off at the first such write that could have had one.
-func (h *History) resolveOperations(sightings map[WriteID]sighting) []Operation {
+func (h *History) resolveOperations(observations map[WriteID]observation) []Operation {
 	var resolved []Operation
 	cutoff, auditedUntil := evidence.Forever, time.Duration(0)
 	if len(h.Audits) > 0 {
 		auditedUntil = h.Audits[len(h.Audits)-1].Start
 	}
 	for _, operation := range h.Operations {
-		first, isSeen := sightings[operation.Value]
+		first, isSeen := observations[operation.Value]
 		switch {
 		case !operation.IsWrite() || operation.Outcome == client.Applied || operation.Outcome == client.Conflict:
 			resolved = append(resolved, operation)

@@ -99,7 +99,7 @@ var receivedBytesPattern = regexp.MustCompile(`(?s)last_handshake_time_sec=[1-9]
 func (t *Tunnel) monitorRouter(ctx context.Context) {
 	defer t.releaseIndexes(0)
 	defer t.device.Close()
-	heardAt, receivedBytes := time.Now(), ""
+	lastReceiveTime, receivedBytes := time.Now(), ""
 	for livenessTicks, portTicks := time.Tick(livenessInterval), time.Tick(portCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -112,9 +112,9 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 			// The device reveals keepalives only through its byte count.
 			state, _ := t.device.IpcGet() // It writes to memory, which cannot fail.
 			match := receivedBytesPattern.FindStringSubmatch(state)
-			switch silence := time.Since(heardAt); {
+			switch silence := time.Since(lastReceiveTime); {
 			case match != nil && match[1] != receivedBytes:
-				heardAt, receivedBytes = time.Now(), match[1]
+				lastReceiveTime, receivedBytes = time.Now(), match[1]
 				t.quality.Store(uint32(link.Healthy))
 			case silence > idleTimeout:
 				t.site.HandleIdleRouter()
