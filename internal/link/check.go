@@ -59,7 +59,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 	})
 	switch {
 	case !isOverdue:
-	case l.monitor.IsPortDown(current.provider):
+	case l.monitor.IsPortDown(current.provider) || state.isPeerPortDown:
 		// Checking each path of a failed port would cause a burst of probes across the whole backbone.
 		l.failPath(now, now, current, 0)
 	case isUrgent:
@@ -70,7 +70,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 		state.needsProbe = true
 	default:
 		l.CheckPaths()
-		if !l.profile.Backbone {
+		if !l.profile.Backbone && !l.isPeerOverflowing {
 			// A flapping provider may be back in time to answer the probe.
 			current.loss.avoidUntil = now + accessSuspicionTime
 		}

@@ -10,8 +10,10 @@ const (
 	// The base delay is the minimum of the current and the previous delayWindow. A longer window
 	// would add error: two clocks drift apart by up to 0.2 ms a second.
 	delayWindow = time.Second
-	// delayStep is the rise in delay that makes traffic leave a path without the controller.
-	delayStep = 25 * time.Millisecond
+	// delayStep is the rise in delay that makes traffic leave a path without the controller. One
+	// within maxJitter must last for smallStepDuration, or it may be the onset of jitter.
+	delayStep         = 25 * time.Millisecond
+	smallStepDuration = 150 * time.Millisecond
 	// stepMemory lets the base delay follow a step, and the controller act on it.
 	stepMemory = 2 * time.Second
 	// A rise that ends within maxSpikeLength samples is a spike, and is remembered for spikeMemory.
@@ -29,8 +31,8 @@ type delayEstimator struct {
 	baseBeforeStep wire.Timestamp
 	stepEnd        time.Duration
 	// riseLength counts consecutive late samples. spikeLength is that of the longest recent spike.
-	riseLength, spikeLength int
-	lastSpikeAt             time.Duration
+	riseLength, spikeLength    int
+	riseStartedAt, lastSpikeAt time.Duration
 	// roundTrip is smoothed as in RFC 6298, and so is jitter, the delay above the base.
 	roundTrip, jitter time.Duration
 }
@@ -83,9 +85,12 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 	if now >= e.stepEnd {
 		e.baseBeforeStep = e.getBase()
 	}
-	if rawDelay.Sub(e.getBase()) > delayStep+slack {
+	if rise := rawDelay.Sub(e.getBase()) - slack; rise > delayStep {
+		if e.riseLength++; e.riseLength == 1 {
+			e.riseStartedAt = now
+		}
 		// One late datagram is not a step, nor is a rise that jitter has recently come close to.
-		if e.riseLength++; e.riseLength >= max(2, 3*e.spikeLength-1) {
+		if e.riseLength >= max(2, 3*e.spikeLength-1) && (rise > maxJitter || now-e.riseStartedAt >= smallStepDuration) {
 			e.stepEnd = now + stepMemory
 		}
 		return

@@ -110,7 +110,8 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	l.addInboundSamples(now, received, &ack)
 	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
 	ack.IsReverseNarrow, ack.Lateness = received.size.mayBeNarrow(), l.monitor.lateness.get(now)
-	ack.Backlog = max(l.lastArrivalAt-l.readAt, 0)
+	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
+	ack.IsPortDown = l.profile.ProbeInterval == 0 && l.monitor.IsPortDown(provider)
 	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
 		ack.FullSizeAge = uint8(max(age, 0))
 	} else {

@@ -36,6 +36,19 @@ func (p *peak) raise(now, value time.Duration) {
 	}
 }
 
+// ackTimer estimates how long after they are due urgent acknowledgements come, as RFC 6298 does
+// for a retransmission timeout. Nodes that are always late then cause no checks.
+type ackTimer struct{ mean, deviation time.Duration }
+
+// addSample limits lateness, so that one stall or loss does not delay the checks after it.
+func (t *ackTimer) addSample(lateness time.Duration) {
+	difference := min(max(lateness, 0), t.getMargin()) - t.mean
+	t.deviation += (difference.Abs() - t.deviation) / 4
+	t.mean += difference / 8
+}
+
+func (t *ackTimer) getMargin() time.Duration { return t.mean + max(4*t.deviation, urgentMargin) }
+
 // RecordLateness notes how late the node's timers are. Its acknowledgements announce the peak.
 func (m *Monitor) RecordLateness(now, lateness time.Duration) {
 	// A longer stall is a pause, which says nothing about the next one.

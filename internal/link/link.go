@@ -61,9 +61,10 @@ type Link struct {
 	// peerDamper counts failures of all paths at once, which say nothing about any one path.
 	peerDamper Damper
 	check      check
-	// peerLateness is the peer's wire.Ack.Lateness, and ackLateness the mean time by which urgent
-	// acknowledgements come after they are due.
-	peerLateness, ackLateness time.Duration
+	ackTimer   ackTimer
+	// These are from the peer's last wire.Ack.
+	peerLateness      time.Duration
+	isPeerOverflowing bool
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
 	readAt, lastArrivalAt time.Duration
 	// confirmedAt is the latest confirmedAt of any path.
@@ -199,7 +200,14 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers ProviderSet, acks *[wire.MaxProviders]wire.Ack) time.Duration {
 	pollAt := Never
 	for provider := range providers.All() {
-		pollAt = min(pollAt, l.handleAck(now, arrival, acks[provider]))
+		acked, ack := l.findPath(provider), acks[provider]
+		if acked == nil {
+			continue
+		}
+		pollAt = min(pollAt, l.handleAck(now, arrival, acked, ack))
+		if acked.liveness.isPeerPortDown != ack.IsPortDown {
+			acked.liveness.isPeerPortDown, pollAt = ack.IsPortDown, now
+		}
 	}
 	if providers.Len() < 2 {
 		return pollAt
@@ -223,15 +231,14 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 	return pollAt
 }
 
-func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, ack wire.Ack) time.Duration {
-	acked := l.findPath(ack.Provider)
+func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path, ack wire.Ack) time.Duration {
 	age := wire.NewTimestamp(now).Sub(ack.SendTime)
 	// The peer repeats its last acknowledgement while a path is down, and timestamps wrap.
-	if acked == nil || ack.SendTime == acked.lastAck.SendTime || age < 0 || age > maxAckAge || now-age <= acked.confirmedAt {
+	if ack.SendTime == acked.lastAck.SendTime || age < 0 || age > maxAckAge || now-age <= acked.confirmedAt {
 		return Never
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
-	l.peerLateness = ack.Lateness
+	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
 	l.evaluateSizeProbe(now, acked, ack.FullSizeAge)

@@ -50,6 +50,8 @@ const (
 // liveness decides whether an outbound path delivers.
 type liveness struct {
 	isAlive bool
+	// isPeerPortDown is the peer's wire.Ack.IsPortDown.
+	isPeerPortDown bool
 	// The acknowledgement of a datagram sent after suspectedAt ends the failure that began at downAt.
 	suspectedAt, downAt time.Duration
 	// expectations are in order of sentAt.
@@ -96,13 +98,12 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest)
 	return l.getDeadline(added)
 }
 
-// getDeadline returns when expected is overdue. Like a retransmission timeout it follows how late
-// acknowledgements usually are, so that late nodes are not made later by checks.
+// getDeadline returns when expected is overdue.
 func (l *Link) getDeadline(expected expectation) time.Duration {
 	if expected.urgentCount == 0 {
 		return expected.dueAt + normalMargin + l.peerLateness
 	}
-	return expected.dueAt + urgentMargin + 4*l.ackLateness
+	return expected.dueAt + l.ackTimer.getMargin()
 }
 
 // confirmPath notes that a datagram sent at sentAt arrived. It reports whether the path or its
@@ -110,7 +111,7 @@ func (l *Link) getDeadline(expected expectation) time.Duration {
 func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupted bool) {
 	state := &acked.liveness
 	if oldest, ok := state.findUrgent(0); ok && oldest.sentAt <= sentAt {
-		l.ackLateness += (min(max(now-oldest.dueAt, 0), urgentMargin+4*l.ackLateness) - l.ackLateness) / 8
+		l.ackTimer.addSample(now - oldest.dueAt)
 	}
 	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
 	l.confirmedAt = max(l.confirmedAt, sentAt)

@@ -95,7 +95,7 @@ func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
 		return Narrow
 	case now < l.getReleaseTime(p):
 		return Recovering
-	case p.isDrained || now < p.delay.stepEnd || now < p.loss.avoidUntil,
+	case p.isDrained || p.liveness.isPeerPortDown || now < p.delay.stepEnd || now < p.loss.avoidUntil,
 		p.size.mayBeNarrow() && !p.carriesExpedited(now):
 		return Avoided
 	}

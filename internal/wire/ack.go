@@ -28,6 +28,8 @@ const (
 	ackScopeMask       = 3
 	ackRequestsTest    = 4
 	ackIsReverseNarrow = 8
+	ackIsPortDown      = 16
+	ackIsOverflowing   = 32
 )
 
 // Ack tells a peer what has arrived on one of its outbound paths. The counts are cumulative and
@@ -54,6 +56,11 @@ type Ack struct {
 	RequestsTest bool
 	// IsReverseNarrow says that the gaps of the opposite path are lost full-size probes.
 	IsReverseNarrow bool
+	// IsPortDown tells an edge that the PoP's port on Provider has failed. An idle edge would
+	// otherwise learn it only from the loss of a packet.
+	IsPortDown bool
+	// IsOverflowing says that the receiver itself has just dropped datagrams.
+	IsOverflowing bool
 	// Lateness is the recent peak of how late the receiver has run.
 	Lateness time.Duration
 	// Backlog is how long before the latest datagram on any provider one may have arrived that the
@@ -77,6 +84,12 @@ func (a Ack) Encode(value []byte) {
 	if a.IsReverseNarrow {
 		value[ackFlagsOffset] |= ackIsReverseNarrow
 	}
+	if a.IsPortDown {
+		value[ackFlagsOffset] |= ackIsPortDown
+	}
+	if a.IsOverflowing {
+		value[ackFlagsOffset] |= ackIsOverflowing
+	}
 }
 
 // ParseAck decodes the value of a RecordAck.
@@ -96,6 +109,8 @@ func ParseAck(value []byte) (Ack, bool) {
 		LossScope:       min(LossScope(value[ackFlagsOffset]&ackScopeMask), LossOnAllPaths),
 		RequestsTest:    value[ackFlagsOffset]&ackRequestsTest != 0,
 		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
+		IsPortDown:      value[ackFlagsOffset]&ackIsPortDown != 0,
+		IsOverflowing:   value[ackFlagsOffset]&ackIsOverflowing != 0,
 		Lateness:        time.Duration(value[22]) * time.Millisecond,
 		Backlog:         time.Duration(value[23]) * time.Millisecond,
 	}, true

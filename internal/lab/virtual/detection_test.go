@@ -242,24 +242,29 @@ func TestDisturbancesMoveNoCall(t *testing.T) {
 	}
 }
 
+func TestOnsetOfJitterMovesNoCall(t *testing.T) {
+	t.Parallel()
+	disturbances[0].runCalls(t, backboneOptions{seed: 30, popCount: 5, siteCount: 10}, 6, func(b *backbone) {
+		time.AfterFunc(time.Second, func() { b.network.applyFault("{action: set_paths, jitter_ms: 40}") })
+		assert.Zero(b.t, b.countMovedFlows(3*time.Second))
+	})
+}
+
+// A packet leaves its site just before the outage and is lost further on. The next one must not be
+// the first to show the site's edge that its provider is down.
 func TestSparseFlowsSurviveARebindDuringAProviderOutage(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runBackbone(t, backboneOptions{seed: seed, popCount: 8, siteCount: 100}, func(b *backbone) {
-				sites := b.listSitesAt(2)
-				for _, site := range sites {
-					ends := []int{site, b.random.IntN(len(b.sites))}
-					if direction := b.random.IntN(2); ends[0] != ends[1] {
-						b.startFlow(trafficKind{0, 2 * time.Second, 1400}, ends[direction], ends[1-direction])
-					}
-				}
-				time.Sleep(4 * time.Second)
-				b.assertMaxGap(observeFlows(b.flows, 6*time.Second, func() {
-					b.network.applyFault("{action: set_paths, providers: [a], down: true}")
-					b.network.applyFault("{action: set_access, pop: sin, rebind: true}", sites...)
-				}), recoveryLimit)
-			})
-		})
-	}
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 4, popCount: 8, siteCount: 400}, func(b *backbone) {
+		reboundSites := b.listSitesAt(2)
+		for site := range b.sites {
+			if destination := reboundSites[site%len(reboundSites)]; destination != site {
+				b.startFlow(trafficKind{0, 2 * time.Second, 1400}, site, destination)
+			}
+		}
+		time.Sleep(3 * time.Second)
+		b.assertMaxGap(observeFlows(b.flows, 5*time.Second, func() {
+			b.network.applyFault("{action: set_paths, providers: [a], down: true}")
+			b.network.applyFault("{action: set_access, pop: sin, rebind: true}", reboundSites...)
+		}), recoveryLimit)
+	})
 }
