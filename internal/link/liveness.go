@@ -38,7 +38,7 @@ const (
 	// A path is down when it has missed minMissingCount datagrams, the first of them for longer
 	// than maxJitter. For burstMemory after a burst of loss it takes burstMissingCount, which
 	// bursts of 4 on average reach once in 100,000 times.
-	maxJitter                          = 42 * time.Millisecond
+	maxJitter                          = 40 * time.Millisecond
 	minMissingCount, burstMissingCount = 3, 40
 	burstMemory                        = 30 * time.Second
 
@@ -159,7 +159,7 @@ func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
 	if missingCount > 1 && l.hasBurstyLoss(now) {
 		requiredCount, state.trainLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
 	}
-	if missingCount < requiredCount || missingUntil-first.sentAt < maxJitter {
+	if missingCount < requiredCount || missingUntil-first.sentAt < maxJitter+Tick/2 {
 		return state.trainLength > 0
 	}
 	l.failPath(now, first.sentAt, judged, minFlapDuration)
