@@ -3,6 +3,7 @@ package evidence
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,3 +29,12 @@ var clockBase = sync.OnceValue(func() time.Time {
 
 // ReadClock returns the machine's CLOCK_MONOTONIC, which is the same in every process.
 func ReadClock() time.Duration { return time.Since(clockBase()) }
+
+// SleepThread is precise below 1 ms, unlike time.Sleep. The raw system call keeps the runtime from
+// handing this thread's processor to another thread; a preemption signal ends the sleep early.
+func SleepThread(duration time.Duration) {
+	if duration > 0 {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	}
+}

@@ -50,6 +50,8 @@ type node struct {
 	pastUsage process.Usage
 }
 
+func (l *Lab) isLarge() bool { return len(l.network.PoPs) >= largeLabPoPCount }
+
 // newNode returns a node that runs `vasterline ROLE run`.
 func (l *Lab) newNode(role, name string, index, maxProcs int) *node {
 	n := &node{role: role, name: name, index: index, directory: l.lease.NodePath(role, name)}
@@ -57,7 +59,7 @@ func (l *Lab) newNode(role, name string, index, maxProcs int) *node {
 		Arguments: []string{role, "run", "--config", n.getPath(configName)},
 		LogPath:   n.getPath(logName), MaxProcs: maxProcs, NiceIncrement: interactiveNiceIncrement,
 	}
-	if l.IsMeasured || len(l.network.PoPs) >= largeLabPoPCount {
+	if l.IsMeasured || l.isLarge() {
 		n.options.NiceIncrement = measuredNiceIncrement
 	}
 	n.reportExit = func(err error) {

@@ -41,7 +41,7 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 			return nil, err
 		}
 	}
-	if err := l.startFlows(ctx, traffic.Schedule{Origin: evidence.ReadClock() + startDelay, IsRecorded: true}); err != nil {
+	if err := l.startFlows(ctx, traffic.Schedule{Origin: evidence.ReadClock() + startDelay, IsRecorded: true, HasStandby: l.isLarge()}); err != nil {
 		return nil, err
 	}
 	if err := l.emulator.worker.Invoke(ctx, "StartRecording", evidence.Interval{Start: l.origin, End: l.origin + s.Duration}); err != nil {

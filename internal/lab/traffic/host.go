@@ -22,9 +22,6 @@ import (
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
-// minSleep batches the packets of a busy generator: a wake-up costs more than a packet.
-const minSleep = 500 * time.Microsecond
-
 // Host is the net/rpc service of one traffic process. The supervisor calls Configure first, and
 // never makes two calls at once. Edges and generator run until the process ends.
 type Host struct {
@@ -155,6 +152,8 @@ type Schedule struct {
 	Origin time.Duration
 	// IsRecorded keeps evidence of every packet, for Collect.
 	IsRecorded bool
+	// HasStandby gives the generator a second thread, which takes one more processor of the runtime.
+	HasStandby bool
 }
 
 // StartFlows starts the generator.
@@ -162,7 +161,7 @@ func (h *Host) StartFlows(schedule Schedule, _ *struct{}) error {
 	if schedule.IsRecorded {
 		h.recorder.Store(evidence.NewTrafficRecorder(plan.ToEvidence(h.flows[:h.firstProbe]), schedule.Origin))
 	}
-	go h.runGenerator(schedule.Origin)
+	go h.runGenerator(schedule)
 	return nil
 }
 
@@ -174,7 +173,7 @@ func (h *Host) Collect(_ struct{}, traffic *evidence.Traffic) error {
 
 func (h *Host) hasSite(index int) bool { return h.sites[index] != nil }
 
-func (h *Host) runGenerator(origin time.Duration) {
+func (h *Host) runGenerator(schedule Schedule) {
 	var codec packetCodec
 	generator, recorder := newGenerator(h.flows, h.hasSite), h.recorder.Load()
 	send := func(flow, sequence int) {
@@ -184,10 +183,10 @@ func (h *Host) runGenerator(origin time.Duration) {
 		}
 		h.sendPacket(&codec, stamp{flow, sequence, sendTime})
 	}
-	for dueTime := time.Duration(0); dueTime != evidence.Forever; {
-		time.Sleep(max(origin+dueTime-evidence.ReadClock(), minSleep))
-		dueTime = generator.sendDuePackets(evidence.ReadClock()-origin, send)
+	if schedule.HasStandby {
+		go generator.runStandby(schedule.Origin, send)
 	}
+	generator.run(schedule.Origin, send)
 }
 
 // sendPacket loses the packet if the edge's queue is full, as a TUN device would.

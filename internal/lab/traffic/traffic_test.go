@@ -146,3 +146,12 @@ func BenchmarkHundredPackets(b *testing.B) {
 		runMillisecond()
 	}
 }
+
+func TestStandbySendsEveryPacketWithoutTheMainThread(t *testing.T) {
+	flows := buildPlan(t, mixedTraffic).Flows
+	sentCounts := make([]int, len(flows))
+	newGenerator(flows, func(int) bool { return true }).runStandby(evidence.ReadClock()-2950*time.Millisecond, func(flow, _ int) { sentCounts[flow]++ })
+	for index, flow := range flows {
+		assert.Equal(t, flow.PacketCount, sentCounts[index])
+	}
+}
