@@ -2,7 +2,8 @@
 // that package underlay defines.
 //
 // The kernel steers each datagram to the shard of its destination. That shard owns the datagram's
-// link and destination port, so shards share only the queues of the source ports.
+// link and destination port, so shards share only the queues of the source ports. Each worker
+// thread serves its own shards, and any other that is late.
 package emulator
 
 import (
@@ -22,8 +23,9 @@ const (
 	// maxWorkerCount bounds the cost of wake-ups. A worker carries up to about 90,000 datagrams/s.
 	maxWorkerCount = 24
 
-	// shardsPerWorker limits the traffic that waits for a worker that is descheduled during a batch.
-	shardsPerWorker = 4
+	// Small shards limit the traffic that waits for a worker that is descheduled during a batch. Each
+	// costs a system call per wake-up, so their number grows with the network.
+	maxShardsPerWorker, popsPerShard = 8, 16
 )
 
 // Options configures an Emulator.
@@ -36,8 +38,9 @@ type Options struct {
 
 // Emulator owns the advertised addresses of one lab. Its methods are safe for concurrent use.
 type Emulator struct {
-	options Options
-	shards  []*shard
+	options     Options
+	shards      []*shard
+	workerCount int
 	// ports is indexed by PoP, then provider.
 	ports      [][]port
 	transition atomic.Pointer[transition]
@@ -53,11 +56,12 @@ type transition struct {
 // New binds the advertised addresses. Datagrams wait in the sockets until Run is called.
 func New(options Options) (*Emulator, error) {
 	// The size of the network does not predict its load, so there is a worker for every third core.
-	shardCount := 1
-	if workerCount := min((runtime.GOMAXPROCS(0)+2)/3, maxWorkerCount); workerCount > 1 {
-		shardCount = workerCount * shardsPerWorker
+	workerCount, shardsPerWorker := min((runtime.GOMAXPROCS(0)+2)/3, maxWorkerCount), 1
+	if workerCount > 1 {
+		shardsPerWorker = min(1+len(options.Network.PoPs)/popsPerShard, maxShardsPerWorker)
 	}
-	emulator := newEmulator(options, shardCount)
+	emulator := newEmulator(options, workerCount*shardsPerWorker)
+	emulator.workerCount = workerCount
 	if err := emulator.openSockets(receiveBufferSize); err != nil {
 		emulator.closeSockets()
 		return nil, fmt.Errorf("start the emulator: %w", err)
@@ -66,7 +70,7 @@ func New(options Options) (*Emulator, error) {
 }
 
 func newEmulator(options Options, shardCount int) *Emulator {
-	emulator := &Emulator{options: options}
+	emulator := &Emulator{options: options, workerCount: shardCount}
 	for range options.Network.PoPs {
 		emulator.ports = append(emulator.ports, make([]port, len(options.Network.Providers)))
 	}
@@ -83,9 +87,9 @@ func (e *Emulator) Run(ctx context.Context) error {
 	defer e.closeSockets()
 	group, ctx := errgroup.WithContext(ctx)
 	// Consecutive shards have similar loads, so they go to different workers.
-	shardsByWorker := make([][]*shard, max(len(e.shards)/shardsPerWorker, 1))
+	shardsByWorker := make([][]*shard, e.workerCount)
 	for index, shard := range e.shards {
-		owned := &shardsByWorker[index%len(shardsByWorker)]
+		owned := &shardsByWorker[index%e.workerCount]
 		*owned = append(*owned, shard)
 	}
 	for _, shards := range shardsByWorker {

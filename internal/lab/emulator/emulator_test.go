@@ -139,6 +139,21 @@ func TestKernelSteersEachPortToOneShard(t *testing.T) {
 	}
 }
 
+func TestWorkerServesShardsWhoseWorkersDoNotRun(t *testing.T) {
+	emulator := openEmulator(t)
+	defer emulator.closeSockets()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- emulator.runWorker(ctx, emulator.shards[:1]) }()
+	for provider := range 4 {
+		server := openNode(t, emulator, newPoP(0), provider)
+		openNode(t, emulator, newSite(5*provider), 0).sendText("hello", server.advertised)
+		server.expectText("hello")
+	}
+	cancel()
+	assert.NoError(t, <-result)
+}
+
 func TestRebindChangesPortAndClosesOldMapping(t *testing.T) {
 	emulator := openEmulator(t)
 	runEmulator(t, emulator)

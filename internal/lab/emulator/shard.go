@@ -105,12 +105,16 @@ func (s *shard) relayBatch() (hasBacklog bool, err error) {
 		}
 		hasBacklog = hasBacklog || messageCount == readBatchSize
 	}
-	s.releaseDue(evidence.ReadClock(), func(due *datagram) {
-		if isFull := s.addDatagram(due); isFull {
-			s.flushBatch()
-		}
-	})
-	s.flushBatch()
+	// The second pass sends what became due during the first. Without it, even the least delay that
+	// a PoP measures would include the time to send a batch.
+	for range 2 {
+		s.releaseDue(evidence.ReadClock(), func(due *datagram) {
+			if isFull := s.addDatagram(due); isFull {
+				s.flushBatch()
+			}
+		})
+		s.flushBatch()
+	}
 	return hasBacklog, nil
 }
 

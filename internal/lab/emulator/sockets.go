@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// receiveBufferSize is what a shard needs in all: about 10,000 small datagrams, or 200 ms at
-	// full scale. Where net.core.rmem_max is lower, the shard gets several sockets.
+	// receiveBufferSize is what the shards of a worker need in all: about 10,000 small datagrams, or 200 ms at
+	// full scale. Where net.core.rmem_max is lower, a shard may get several sockets.
 	receiveBufferSize  = 4 << 20
 	maxSocketsPerShard = 32
 )
@@ -26,7 +26,7 @@ func (e *Emulator) openSockets(socketBufferSize int) error {
 	if err != nil {
 		return err
 	}
-	socketsPerShard := min((receiveBufferSize+grantedSize-1)/grantedSize, maxSocketsPerShard)
+	socketsPerShard := min((receiveBufferSize*e.workerCount/len(e.shards)+grantedSize-1)/grantedSize, maxSocketsPerShard)
 	steering := buildSteering(len(e.shards), socketsPerShard, max(e.options.Plan.HostCount, 1))
 	for portIndex := range underlay.AdvertisedPortCount {
 		options.Address = netip.AddrPortFrom(netip.IPv4Unspecified(), e.options.Plan.GetAdvertisedPort(portIndex))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -42,19 +41,10 @@ func (e *Emulator) runWorker(ctx context.Context, ownShards []*shard) error {
 		}
 		if timeout := max(dueTime-evidence.ReadClock(), 0); isBusy {
 			// Sleeping instead of waiting on the sockets spares each sender the cost of a wake-up.
-			sleepThread(timeout)
+			evidence.SleepThread(timeout)
 		} else if _, err := unix.Ppoll(pollSet, new(unix.NsecToTimespec(int64(timeout))), nil); err != nil && !errors.Is(err, unix.EINTR) {
 			return fmt.Errorf("poll the emulator's sockets: %w", err)
 		}
 	}
 	return nil
-}
-
-// sleepThread is precise below 1 ms, unlike time.Sleep. The raw system call keeps the runtime from
-// handing this thread's processor to another thread; a preemption signal ends the sleep early.
-func sleepThread(duration time.Duration) {
-	if duration > 0 {
-		timeout := unix.NsecToTimespec(int64(duration))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-	}
 }

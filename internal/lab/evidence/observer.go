@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +21,11 @@ type Observer struct {
 // transitSecondCount is the number of seconds over which CountRecentTransit counts.
 const transitSecondCount = 3
 
+// senderCounters has no lock, because a descheduled holder would soon block every emulator worker.
 type senderCounters struct {
-	sync.Mutex
-	probeCount, controlBytes uint64
-	transit                  [transitSecondCount]struct{ second, packetCount int }
+	probeCount, controlBytes atomic.Uint64
+	// Each element of transit is a second in the high 32 bits and its packet count in the low ones.
+	transit [transitSecondCount]atomic.Uint64
 	// Senders belong to different emulator shards and must not share a cache line.
 	_ [64]byte
 }
@@ -66,7 +66,7 @@ func (o *Observer) StartRecording(origin, duration time.Duration) {
 	o.recording.Store(&recording{
 		origin:   origin,
 		duration: duration,
-		traces:   newTraceTable(),
+		traces:   new(traceTable),
 		loads:    newLoadTable(len(o.senders), o.providerCount, duration),
 	})
 }
@@ -89,23 +89,21 @@ func (o *Observer) ObserveDatagram(datagram *Datagram) {
 	}
 
 	sender := &o.senders[datagram.Source]
-	sender.Lock()
-	defer sender.Unlock()
 	if content.transitCount > 0 {
-		second := int(datagram.Time / time.Second)
+		second := uint64(datagram.Time / time.Second)
 		slot := &sender.transit[second%transitSecondCount]
-		if slot.second != second {
-			slot.second, slot.packetCount = second, 0
+		if value := slot.Load(); value>>32 != second {
+			slot.CompareAndSwap(value, second<<32)
 		}
-		slot.packetCount += content.transitCount
+		slot.Add(uint64(content.transitCount))
 	}
 	switch {
 	case !isRecorded:
 	case content.hasCustomerData:
-		sender.controlBytes += uint64(content.controlBytes)
+		sender.controlBytes.Add(uint64(content.controlBytes))
 	default:
-		sender.probeCount++
-		sender.controlBytes += uint64(size)
+		sender.probeCount.Add(1)
+		sender.controlBytes.Add(uint64(size))
 	}
 }
 
@@ -167,14 +165,11 @@ func (o *Observer) ObserveControllerDatagram(clock time.Duration, replica, paylo
 func (o *Observer) CountRecentTransit(clock time.Duration) []int {
 	counts := make([]int, len(o.senders))
 	for pop := range o.senders {
-		sender := &o.senders[pop]
-		sender.Lock()
-		for _, slot := range sender.transit {
-			if int(clock/time.Second)-slot.second < transitSecondCount {
-				counts[pop] += slot.packetCount
+		for index := range transitSecondCount {
+			if value := o.senders[pop].transit[index].Load(); int(clock/time.Second)-int(value>>32) < transitSecondCount {
+				counts[pop] += int(uint32(value))
 			}
 		}
-		sender.Unlock()
 	}
 	return counts
 }
@@ -187,10 +182,8 @@ func (o *Observer) Collect() Wire {
 	result.BulkLoads, result.UsedPathCount = recording.loads.collectLoads()
 	for pop := range o.senders {
 		sender := &o.senders[pop]
-		sender.Lock()
-		result.ProbeCount += sender.probeCount
-		result.LinkControlBytes += sender.controlBytes
-		sender.Unlock()
+		result.ProbeCount += sender.probeCount.Load()
+		result.LinkControlBytes += sender.controlBytes.Load()
 	}
 	for replica := range o.controllers {
 		counters := &o.controllers[replica]

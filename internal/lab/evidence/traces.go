@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	traceShardCount = 256
+	// traceShardCount gives most flows a lock of their own, so that a descheduled worker blocks no other.
+	traceShardCount = 1 << 14
 	// MaxSpanGap ends a PathSpan, so that a span does not cover a time when the flow's packets were
 	// lost or stayed within one PoP.
 	MaxSpanGap = time.Second
@@ -19,16 +20,8 @@ const (
 // traceTable keeps the run-length encoded stamps and paths of every flow.
 type traceTable [traceShardCount]struct {
 	sync.Mutex
-	traces map[uint64]*Trace
-	_      [48]byte // fills the cache line
-}
-
-func newTraceTable() *traceTable {
-	table := new(traceTable)
-	for index := range table {
-		table[index].traces = map[uint64]*Trace{}
-	}
-	return table
+	traces []Trace
+	_      [32]byte // fills the cache line
 }
 
 // addHop records the stamp on a packet's first hop and its path on its last.
@@ -40,12 +33,11 @@ func (t *traceTable) addHop(ingressTime time.Duration, header wire.RouteHeader, 
 	shard := &t[header.FlowLabel()%traceShardCount]
 	shard.Lock()
 	defer shard.Unlock()
-	key := uint64(header.FlowLabel())<<8 | uint64(header.Copy())
-	trace := shard.traces[key]
-	if trace == nil {
-		trace = &Trace{Label: header.FlowLabel(), Copy: header.Copy()}
-		shard.traces[key] = trace
+	index := slices.IndexFunc(shard.traces, func(trace Trace) bool { return trace.Label == header.FlowLabel() && trace.Copy == header.Copy() })
+	if index < 0 {
+		index, shard.traces = len(shard.traces), append(shard.traces, Trace{Label: header.FlowLabel(), Copy: header.Copy()})
 	}
+	trace := &shard.traces[index]
 	if isFirst {
 		trace.addStamp(ingressTime, header)
 	}
