@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
-	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/api/client"
@@ -202,7 +201,14 @@ func (l *Lab) joinNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := startNodes(slices.Concat(l.controllers, l.pops)); err != nil {
+	// While a hundred PoPs start, the promotion of the replicas can take 20 s.
+	if err = startNodes(l.controllers); err == nil && l.isLarge() {
+		err = l.waitForVoters(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := startNodes(l.pops); err != nil {
 		return err
 	}
 	return l.waitForPoPs(ctx)
