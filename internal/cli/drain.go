@@ -45,6 +45,8 @@ func describeDrain(pop *vasterlinev1.PopStatus, provider string) string {
 		return "the current routes do not include the drain"
 	case drain.SafeToStop:
 		return ""
+	case drain.PendingPopCount == 0 && drain.RouteCount == 0:
+		return "sites are leaving" + traffic
 	}
 	return fmt.Sprintf("%d PoPs to update, %d routes without an alternative%s", drain.PendingPopCount, drain.RouteCount, traffic)
 }

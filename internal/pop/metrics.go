@@ -46,30 +46,46 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(demotedMetric, prometheus.CounterValue, float64(demotedCount))
 	metrics <- prometheus.MustNewConstMetric(sitesMetric, prometheus.GaugeValue, float64(len(n.listConnectedSites())))
 
-	var ports [wire.MaxProviders]struct {
-		pathCounts               [link.Healthy + 1]float64
-		sentBytes, receivedBytes float64
-	}
+	var pathCounts [wire.MaxProviders][link.Healthy + 1]float64
 	config := n.snapshot.Load()
 	for peer := range config.allNeighbors {
 		measurements, _ := peer.peer.AppendMeasurements(nil)
 		for _, path := range measurements {
-			port := &ports[path.Provider]
-			port.pathCounts[path.Quality]++
-			port.sentBytes += float64(path.SentBytes)
-			port.receivedBytes += float64(path.ReceivedBytes)
+			pathCounts[path.Provider][path.Quality]++
 		}
 	}
+	portBytes := n.updatePortBytes()
 	for provider := range config.ports.Providers.All() {
-		port, name, isDown := &ports[provider], config.providerNames[provider], 0.0
+		port, name, isDown := portBytes[provider], config.providerNames[provider], 0.0
 		if n.mesh.Monitor.IsPortDown(provider) {
 			isDown = 1
 		}
 		metrics <- prometheus.MustNewConstMetric(portDownMetric, prometheus.GaugeValue, isDown, name)
-		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, port.sentBytes, name, "sent")
-		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, port.receivedBytes, name, "received")
-		for quality, count := range port.pathCounts {
+		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, float64(port.sent), name, "sent")
+		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, float64(port.received), name, "received")
+		for quality, count := range pathCounts[provider] {
 			metrics <- prometheus.MustNewConstMetric(pathsMetric, prometheus.GaugeValue, count, name, link.Quality(quality).String())
 		}
 	}
+}
+
+type byteCounts struct{ sent, received uint64 }
+
+// updatePortBytes adds what each path has counted since the last call to the totals of its port, and
+// returns those. A call before a path is removed keeps its bytes in the totals.
+func (n *Node) updatePortBytes() [wire.MaxProviders]byteCounts {
+	n.reporter.mutex.Lock()
+	defer n.reporter.mutex.Unlock()
+	for peer := range n.snapshot.Load().allNeighbors {
+		previous := peer.countedBytes
+		clear(peer.countedBytes[:])
+		measurements, _ := peer.peer.AppendMeasurements(nil)
+		for _, path := range measurements {
+			port, counted := &n.reporter.portBytes[path.Provider], previous[path.Provider]
+			port.sent += path.SentBytes - counted.sent
+			port.received += path.ReceivedBytes - counted.received
+			peer.countedBytes[path.Provider] = byteCounts{path.SentBytes, path.ReceivedBytes}
+		}
+	}
+	return n.reporter.portBytes
 }

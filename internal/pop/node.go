@@ -139,8 +139,15 @@ func (n *Node) InstallRoutes(table *route.Table) error {
 	}
 	n.configMutex.Lock()
 	defer n.configMutex.Unlock()
-	if installed := n.routes.Load(); installed != nil && table.Epoch <= installed.Epoch {
-		return fmt.Errorf("epoch %v is not higher than the installed epoch %v", table.Epoch, installed.Epoch)
+	if installed := n.routes.Load(); installed != nil {
+		if table.Epoch <= installed.Epoch {
+			return fmt.Errorf("epoch %v is not higher than the installed epoch %v", table.Epoch, installed.Epoch)
+		}
+		for _, id := range table.TransitPoPs {
+			if _, wasTransit := slices.BinarySearch(installed.TransitPoPs, id); !wasTransit && id != n.id {
+				n.tracker.HandleUndrain(n.mesh.Now(), id)
+			}
+		}
 	}
 	n.routes.Store(table)
 	return nil

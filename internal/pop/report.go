@@ -16,6 +16,8 @@ const (
 	minRateInterval = 400 * time.Millisecond
 	// minReportedLoadBps leaves out the paths that carry only probes.
 	minReportedLoadBps = 50_000
+	// A packet rate of 0 ends a drain, so it needs minIdleTime, which is longer than the pauses of a sparse flow.
+	minIdleTime = 2 * time.Second
 )
 
 // reporter holds what BuildReport needs to turn counters into rates.
@@ -23,6 +25,9 @@ type reporter struct {
 	changes    chan struct{}
 	mutex      sync.Mutex
 	packetRate rateMeter
+	// busyAt is the time of the last report that found new packets.
+	busyAt    time.Duration
+	portBytes [wire.MaxProviders]byteCounts
 }
 
 func (r *reporter) signalChange() {
@@ -93,8 +98,18 @@ func (n *Node) BuildReport() *controlv1.Report {
 		packets, _ := n.sumCounters(current)
 		packetCount += packets
 	}
-	report.CustomerPacketsPerSecond = n.reporter.packetRate.measure(now, packetCount)
+	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, packetCount)
 	return report
+}
+
+func (r *reporter) measurePacketRate(now time.Duration, packetCount uint64) uint64 {
+	if packetCount != r.packetRate.count {
+		r.busyAt = now
+	}
+	if perSecond := r.packetRate.measure(now, packetCount); now-r.busyAt < minIdleTime {
+		return max(perSecond, 1)
+	}
+	return 0
 }
 
 func (n *Node) listConnectedSites() []uint32 {

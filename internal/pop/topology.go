@@ -47,8 +47,9 @@ type neighbor struct {
 	isReachable bool
 	pathStates  pathStates
 
-	// pathRates is guarded by reporter.mutex.
-	pathRates [wire.MaxProviders]struct{ sent, received rateMeter }
+	// These are guarded by reporter.mutex.
+	pathRates    [wire.MaxProviders]struct{ sent, received rateMeter }
+	countedBytes [wire.MaxProviders]byteCounts
 }
 
 // apply reports whether update changed a provider or a PoP.
@@ -75,6 +76,7 @@ func (t *topology) apply(update *vasterlinev1.ConfigUpdate) bool {
 
 // compileTopology replaces the PoPs and ports of next, and adds and removes peers to match.
 func (n *Node) compileTopology(next *snapshot) {
+	n.updatePortBytes()
 	previous := *next
 	next.pops, next.providerNames = nil, [wire.MaxProviders]string{}
 	for id, pop := range n.topology.pops {

@@ -2,6 +2,7 @@ package network
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -10,6 +11,9 @@ import (
 	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
 )
+
+// drainNoticeTime lets an idle edge, which probes its PoP every second, learn of a drain and leave.
+const drainNoticeTime = 1500 * time.Millisecond
 
 func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
@@ -66,11 +70,10 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 		}
 	}
 	if pop.Drained {
-		status.Drain = buildDrainProgress(snapshot, func(list wire.SegmentList) bool {
+		status.Drain = buildDrainProgress(snapshot, index, func(list wire.SegmentList) bool {
 			return slices.ContainsFunc(list[1:max(list.Len()-1, 1)], func(segment wire.Segment) bool { return segment.PoP() == id })
 		})
-		isIdle := status.State != vasterlinev1.PopStatus_HEADLESS && status.CustomerPacketsPerSecond == 0
-		status.Drain.SafeToStop = status.Drain.SafeToStop && isIdle || status.State == vasterlinev1.PopStatus_DOWN
+		status.Drain.SafeToStop = status.Drain.SafeToStop && status.CustomerPacketsPerSecond == 0 || isKnownToBeDown(snapshot, index)
 	}
 	return status
 }
@@ -91,7 +94,7 @@ func buildPortStatus(snapshot *planner.Snapshot, index int, provider *vasterline
 		Inbound:  newUtilization(receivedBps, port.InboundBps),
 	}
 	if port.Drained {
-		status.Drain = buildDrainProgress(snapshot, func(list wire.SegmentList) bool {
+		status.Drain = buildDrainProgress(snapshot, index, func(list wire.SegmentList) bool {
 			for hop := 1; hop < list.Len(); hop++ {
 				if uint32(list[hop].Provider()) == provider.Id && (list[hop-1].PoP() == pop.ID || list[hop].PoP() == pop.ID) {
 					return true
@@ -107,21 +110,21 @@ func newUtilization(rateBps uint64, capacityBps float64) *vasterlinev1.Utilizati
 	return &vasterlinev1.Utilization{RateMbps: float64(rateBps) / 1e6, CapacityMbps: capacityBps / 1e6}
 }
 
-func buildDrainProgress(snapshot *planner.Snapshot, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
-	progress := &vasterlinev1.DrainProgress{}
+// isKnownToBeDown needs a PoP that reports, because without one all of them look down.
+func isKnownToBeDown(snapshot *planner.Snapshot, index int) bool {
+	hasReporter := slices.ContainsFunc(snapshot.Topology.PoPs, func(pop solver.PoP) bool { return !pop.Headless })
+	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN && (hasReporter || snapshot.PoPs[index].Identity == nil)
+}
+
+func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
+	progress := &vasterlinev1.DrainProgress{PendingPopCount: snapshot.CountPoPsWithoutDrain()}
 	// An entry for an unreachable egress keeps its old routes, which carry nothing.
 	isBlocking := func(list wire.SegmentList) bool {
 		return usesDrained(list) && buildRouteDetail(snapshot, list).GetState() != vasterlinev1.LinkState_LINK_STATE_DOWN
 	}
 	for index, pop := range snapshot.Topology.PoPs {
-		if snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN {
-			continue
-		}
-		report, table := snapshot.Reports[pop.ID], snapshot.Tables[pop.ID]
-		if snapshot.HasPendingDrain || wire.Epoch(report.GetEpoch()) < snapshot.DrainEpoch || report.GetVersion().IsBefore(snapshot.DrainVersion) {
-			progress.PendingPopCount++
-		}
-		if table == nil {
+		table := snapshot.Tables[pop.ID]
+		if table == nil || snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN {
 			continue
 		}
 		for _, entry := range table.Entries {
@@ -132,7 +135,11 @@ func buildDrainProgress(snapshot *planner.Snapshot, usesDrained func(wire.Segmen
 			}
 		}
 	}
-	progress.SafeToStop = progress.RouteCount == 0 && progress.PendingPopCount == 0
+	// Only a later report shows what the PoP carries now that the drain is in effect.
+	drained := snapshot.Topology.PoPs[drainedIndex]
+	hasLaterReport := !drained.Headless && !snapshot.DrainInstalledAt.IsZero() &&
+		snapshot.Reports[drained.ID].ReceivedAt.Sub(snapshot.DrainInstalledAt) >= drainNoticeTime
+	progress.SafeToStop = progress.RouteCount == 0 && progress.PendingPopCount == 0 && (hasLaterReport || isKnownToBeDown(snapshot, drainedIndex))
 	return progress
 }
 

@@ -170,11 +170,9 @@ func (l *leader) solve(now time.Time) {
 	}
 	snapshot := &Snapshot{
 		Config: l.appliedConfig, Topology: input.Topology, Plan: plan,
-		Tables: maps.Clone(l.tables), Epoch: l.epoch, SettledEpoch: l.findSettledEpoch(now), DrainEpoch: l.epoch,
+		Tables: maps.Clone(l.tables), Epoch: l.epoch, SettledEpoch: l.findSettledEpoch(now),
 	}
-	if l.previous != nil && l.previous.DrainVersion == snapshot.DrainVersion {
-		snapshot.DrainEpoch = l.previous.DrainEpoch
-	}
+	l.setDrainProgress(now, snapshot)
 	l.rerouteCount.Add(float64(len(reroutes)))
 	l.storeSnapshot(snapshot, describeChanges(l.previous, snapshot, reroutes))
 	l.previous = snapshot

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/solver"
@@ -21,6 +23,8 @@ type Snapshot struct {
 	SettledEpoch wire.Epoch
 	// DrainEpoch is the first epoch of this term that reflects Config.DrainVersion.
 	DrainEpoch wire.Epoch
+	// DrainInstalledAt is zero until every running PoP has reported both.
+	DrainInstalledAt time.Time
 
 	// These may be newer than the plan.
 	Version Version

@@ -218,11 +218,6 @@ func (p *player) interruptPoP(index int, event scenario.Event, interval evidence
 	}
 }
 
-func (b *backbone) setDrained(index int, isDrained bool) {
-	b.pops[index].object.Drained = isDrained
-	b.putObjects(v1.NewObject(b.pops[index].object))
-}
-
 func (p *player) swapPoPs(sites []int) {
 	var objects []*v1.Object
 	for _, site := range sites {

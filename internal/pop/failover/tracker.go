@@ -174,6 +174,14 @@ func (t *Tracker) HandleHopDown(now time.Duration, from, to wire.PoPID) {
 	}
 }
 
+// HandleUndrain makes routes through pop pass a probe before they are used. It may have just restarted,
+// which neither its neighbors nor the controller need have noticed.
+func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.suspectPoP(now, pop)
+}
+
 // suspectPoP treats the failure of a hop as possibly that of the PoP behind it. Traffic then goes
 // straight to a route or egress without that PoP, instead of trying each route through it in turn.
 func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
