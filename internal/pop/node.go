@@ -70,6 +70,8 @@ type Node struct {
 	backbone       atomic.Pointer[backboneStatus]
 	heartbeatPeers []*neighbor
 
+	hasStuckWorker atomic.Bool
+
 	reporter reporter
 	// traceProbes maps the ID of each running *traceProbe to it.
 	traceProbes sync.Map
@@ -125,6 +127,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	updates.Go(func() { n.updateAggregates(ctx) })
+	updates.Go(func() { n.runWatchdog(ctx) })
 	updates.Go(func() {
 		n.routers.Run(ctx)
 		n.closeTunnels()

@@ -61,6 +61,8 @@ type worker struct {
 
 	tasks    chan func()
 	hasTasks atomic.Bool
+	// missedTicks counts the ticks of the watchdog since the last batch.
+	missedTicks atomic.Int32
 
 	flow          ippacket.Flow
 	scratch       []byte
@@ -140,6 +142,7 @@ func (w *worker) AppendStatus(buffer []byte, peer *mesh.Peer) []byte {
 
 // FinishBatch implements mesh.Handler.
 func (w *worker) FinishBatch() time.Duration {
+	w.answerWatchdog()
 	w.config = w.node.snapshot.Load()
 	w.runTasks()
 	w.sendDueProbes()

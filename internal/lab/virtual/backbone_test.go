@@ -29,6 +29,7 @@ import (
 	"vasterline.dev/vasterline/internal/pop"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/tun"
+	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -65,6 +66,8 @@ type popProcess struct {
 	privateKey *ecdh.PrivateKey
 	stop       func()
 	pause
+	// wrapConn may be nil.
+	wrapConn func(workerIndex int, conn udpio.Conn) udpio.Conn
 	// These are guarded by backbone.mutex.
 	node         *pop.Node
 	storedRoutes *route.Table

@@ -180,7 +180,7 @@ func TestDetectionStatistics(t *testing.T) {
 	results := make([]result, len(disturbances))
 	measure := func(b *backbone, total *result) {
 		b.network.takeTotals()
-		measured := result{movedCount: b.countMovedFlows(quietDuration-time.Second)}
+		measured := result{movedCount: b.countMovedFlows(quietDuration - time.Second)}
 		measured.datagramRate = b.network.countDatagrams() / int(quietDuration.Seconds()) / int(*detectionSeeds)
 		provider := b.network.topology.Providers[int(b.options.seed)%len(b.network.topology.Providers)]
 		for index, fail := range []failure{

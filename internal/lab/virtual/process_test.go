@@ -22,11 +22,14 @@ type pausableConn struct {
 	*pause
 }
 
-func (p *pause) wrapListen(listen udpio.ListenFunc) udpio.ListenFunc {
+func (p *popProcess) wrapListen(listen udpio.ListenFunc) udpio.ListenFunc {
 	return func(options udpio.Options) ([]udpio.Conn, error) {
 		conns, err := listen(options)
 		for index, conn := range conns {
-			conns[index] = pausableConn{conn, p}
+			if p.wrapConn != nil {
+				conn = p.wrapConn(index, conn)
+			}
+			conns[index] = pausableConn{conn, &p.pause}
 		}
 		return conns, err
 	}
