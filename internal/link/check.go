@@ -64,6 +64,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 		l.failPath(now, now, current, 0)
 	case isUrgent:
 		l.check.overdue.Add(current.provider)
+		l.monitor.reportOverdue(now, current.provider, l)
 	case state.lastProbeAt > current.confirmedAt+time.Microsecond:
 		// The probe for an earlier expectation is still under way.
 	case now-l.lastTrafficAt > time.Second:

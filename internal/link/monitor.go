@@ -49,23 +49,26 @@ type atomicTime struct{ nanoseconds atomic.Int64 }
 func (t *atomicTime) load() time.Duration       { return time.Duration(t.nanoseconds.Load()) }
 func (t *atomicTime) store(value time.Duration) { t.nanoseconds.Store(int64(value)) }
 
-// reportFailure notes that a path has delivered nothing since failedBy, unlike another one to the
-// same peer. It takes the port down when that holds for two peers, and no peer has received a later datagram.
+// reportFailure notes that a path has delivered nothing since failedBy, unlike another one to the same peer.
 func (m *Monitor) reportFailure(now, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
+	m.reportOverdue(now, provider, reporter)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if suspect := &m.ports[provider]; suspect.failedBy <= suspect.confirmedAt.load() {
+		suspect.failedLink, suspect.failedBy = reporter, failedBy
+	}
+}
+
+// reportOverdue notes an overdue acknowledgement. It takes the port down if the path to another
+// peer has failed, and no peer has received a datagram that was sent since.
+func (m *Monitor) reportOverdue(now time.Duration, provider wire.ProviderID, reporter *Link) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	suspect := &m.ports[provider]
-	confirmedAt := suspect.confirmedAt.load()
-	if failedBy <= confirmedAt || suspect.isDown.Load() {
-		return
+	if suspect.failedBy > suspect.confirmedAt.load() && suspect.failedLink != reporter && !suspect.isDown.Swap(true) {
+		suspect.damper.RecordFailure(now)
+		m.portVersion.Add(1)
 	}
-	if suspect.failedBy <= confirmedAt || suspect.failedLink == reporter {
-		suspect.failedLink, suspect.failedBy = reporter, failedBy
-		return
-	}
-	suspect.damper.RecordFailure(now)
-	suspect.isDown.Store(true)
-	m.portVersion.Add(1)
 }
 
 // confirmPort notes that a datagram sent at sentAt arrived, and returns when the port's last

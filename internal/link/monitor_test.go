@@ -18,7 +18,7 @@ func TestPortFailsOnlyWithTwoPeersAndNoLaterDelivery(t *testing.T) {
 	monitor.reportFailure(now, failedBy, 0, first)
 	monitor.reportFailure(now, failedBy, 0, first)
 	require.False(t, monitor.IsPortDown(0), "the path to the same peer failed again")
-	monitor.reportFailure(now, failedBy, 0, second)
+	monitor.reportOverdue(now, 0, second)
 	require.True(t, monitor.IsPortDown(0))
 	assert.False(t, monitor.IsPortDown(1), "a third peer has received a datagram since")
 
