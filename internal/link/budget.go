@@ -4,14 +4,16 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Limits on loss probes, as a rate per second and a burst.
 const (
-	// A node's tests that have evidence for them: about 1 Mbit/s.
-	testProbeRate, testProbeBurst = 2000, 8000
+	// A node's sweeps of links without expedited traffic.
+	sweepProbeRate, sweepProbeBurst = 300, 12000
 	// A node's tests after a single gap. Background loss exhausts this budget, and then costs no more.
-	speculativeProbeRate, speculativeProbeBurst = 50, 2000
+	speculativeProbeRate, speculativeProbeBurst = 50, 3000
 	// A port's retests of lossy paths, which go on for as long as the loss does.
 	retestProbeRate, retestProbeBurst = 190, 200
 	// All of a node's tests, as their trains leave. Verdicts refill the other budgets, and rounds on
@@ -44,22 +46,49 @@ func (b *probeBudget) refill() {
 	b.fullAt = 0
 }
 
-func (l *Link) spendTestBudget(now time.Duration, probeCount int) int {
-	return l.monitor.testBudget.spend(now, probeCount, testProbeRate, l.limitBurst(now, testProbeBurst))
+// probePriority orders the tests that compete for a node's total budget. Each may use a larger part
+// of the burst than the one below, so a lower one gets only the rate that the higher ones leave.
+type probePriority int
+
+const (
+	// priorityConfirmation is for a path whose samples agree with how it is treated.
+	priorityConfirmation probePriority = iota + 1
+	// priorityContradiction is for a path whose samples suggest that it is treated wrongly.
+	priorityContradiction
+	// priorityFirstRound comes before that, because a path's first probes tell the most.
+	priorityFirstRound
+	// priorityExpedited is for a path that may be losing expedited traffic.
+	priorityExpedited
+)
+
+// SetProbeAdmission sets a function that reports whether the path on a provider has spare capacity
+// for a loss test. Poll calls it.
+func (l *Link) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
+	l.admitsProbes = admitsProbes
 }
 
-func (l *Link) spendSpeculativeBudget(now time.Duration, probeCount int) int {
-	return l.monitor.speculativeBudget.spend(now, probeCount, speculativeProbeRate, l.limitBurst(now, speculativeProbeBurst))
-}
-
-func (l *Link) spendTotalBudget(now time.Duration, probeCount int) int {
-	return l.monitor.totalBudget.spend(now, probeCount, totalProbeRate, l.limitBurst(now, totalProbeBurst))
-}
-
-// limitBurst reserves a quarter of a node's budget for the links that have carried expedited traffic.
-func (l *Link) limitBurst(now time.Duration, burst int) int {
-	if slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.lastExpeditedAt < trafficMemory }) {
-		return burst
+// admitTrain reports whether probeCount probes may leave on p now, and charges them if so.
+func (l *Link) admitTrain(now time.Duration, p *path, probeCount int) bool {
+	priority := p.loss.round.priority
+	switch {
+	case p.carriesExpedited(now) && !p.loss.isLossy && (p.loss.contrary.lostCount > 0 || p.loss.sweep.isUndecided()):
+		priority = priorityExpedited
+	case priority < priorityFirstRound && l.hasExpeditedTraffic(now):
+		priority++
 	}
-	return burst * 3 / 4
+	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) &&
+		l.monitor.totalBudget.spend(now, probeCount, totalProbeRate, totalProbeBurst*int(priority)/int(priorityExpedited)) > 0
+}
+
+// spendSpeculativeBudget reserves half of the burst for links with expedited traffic.
+func (l *Link) spendSpeculativeBudget(now time.Duration, probeCount int) int {
+	burst := speculativeProbeBurst
+	if !l.hasExpeditedTraffic(now) {
+		burst /= 2
+	}
+	return l.monitor.speculativeBudget.spend(now, probeCount, speculativeProbeRate, burst)
+}
+
+func (l *Link) hasExpeditedTraffic(now time.Duration) bool {
+	return slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.lastExpeditedAt < trafficMemory })
 }

@@ -21,6 +21,7 @@ type Reception struct {
 	ArrivedAt     time.Duration
 	DatagramCount int
 	MissingCount  int
+	GapCount      int
 	WireBytes     int
 	HasFullSize   bool
 }
@@ -62,8 +63,8 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if reception.MissingCount != 0 && !l.monitor.hasOverflowedSince(reception.ArrivedAt-staleGapAge) &&
 		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
 		state.gaps.commit(now, &state.ack)
-		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.DatagramCount))
-		if reception.MissingCount > 1 {
+		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
+		if reception.MissingCount > reception.GapCount {
 			l.recordBurst(now, received)
 		}
 	}

@@ -73,6 +73,7 @@ type Link struct {
 	resetAt time.Duration
 	// lastTrafficAt is when customer traffic was last sent on any path.
 	lastTrafficAt time.Duration
+	admitsProbes  func(time.Duration, wire.ProviderID) bool
 }
 
 // path is the pair of paths to and from the peer on one provider.
@@ -95,8 +96,8 @@ type path struct {
 	// fastRequestCount counts such requests since lastFillAt.
 	fastRequestCount int
 	lastFillAt       time.Duration
-	// lastExpeditedAt is when expedited customer traffic was last sent.
-	lastExpeditedAt time.Duration
+	// Expedited customer traffic has flowed without a pause from expeditedSince to lastExpeditedAt.
+	expeditedSince, lastExpeditedAt time.Duration
 
 	inbound inbound
 }
@@ -180,7 +181,7 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 	deadline := l.expectAck(now, sent, request)
 	if request == wire.AckFast {
 		if !sent.carriesExpedited(now) {
-			deadline = min(deadline, now+pauseInterval)
+			sent.expeditedSince, deadline = now, min(deadline, now+pauseInterval)
 		}
 		sent.lastExpeditedAt = now
 		if now-l.monitor.expeditedAt.load() > time.Second {

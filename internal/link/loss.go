@@ -8,16 +8,18 @@ import (
 )
 
 const (
-	// backgroundLoss must cause no verdict. lossThreshold lies between it and the 2% that must.
-	backgroundLoss = 0.008
-	lossThreshold  = 0.015
+	// Loss under backgroundLoss must cause no verdict, and lossLimit or more must.
+	backgroundLoss = 0.01
+	lossLimit      = 0.02
+	// lossThreshold is the observed rate at which the two are equally likely.
+	lossThreshold = (lossLimit - backgroundLoss) / math.Ln2
 
-	// A verdict ends after cleanRunFactor times the mean spacing of gaps without one, which happens
-	// by chance once in e^16 gaps. Background loss prevents such a run, so recoveryEvidence ends it too.
-	cleanRunFactor   = 16
-	minCleanRun      = 200
-	maxHistoryGaps   = 50
-	recoveryEvidence = 20
+	// Confidences are log-likelihood ratios: chance reaches one about once in e^confidence gaps.
+	verdictConfidence = 11
+	// A verdict ends at releaseConfidence plus the confidence that supports it, up to recoveryConfidence.
+	releaseConfidence  = 9
+	recoveryConfidence = 16
+	maxHistoryGaps     = 50
 	// lossMemory without a loss ends a verdict that gets too few samples for either.
 	lossMemory = 8 * time.Second
 	// lossRateSamples is the memory of the reported loss rate.
@@ -33,10 +35,10 @@ type pendingGaps struct {
 }
 
 // add takes a negative missingCount for a late datagram. commit must precede it.
-func (g *pendingGaps) add(missingCount int) {
+func (g *pendingGaps) add(missingCount, gapCount int) {
 	window := &g.current
 	if missingCount > 0 {
-		window.gapCount++
+		window.gapCount += float64(gapCount)
 	} else if g.previous.lostCount > 0 {
 		window = &g.previous
 	}
@@ -83,11 +85,23 @@ func (s lossSamples) getRate() float64 { return s.lostCount / max(s.sentCount, 1
 // getExcess returns the number of losses above lossThreshold.
 func (s lossSamples) getExcess() float64 { return s.lostCount - lossThreshold*s.sentCount }
 
-// getConfidence returns the log-likelihood ratio of the observed rate against backgroundLoss. The
-// losses of one burst are not independent, so it counts gaps: 0.6 each at 3% loss, and 3 at 40%.
-func (s lossSamples) getConfidence() float64 {
-	ratio := max(s.getRate()/backgroundLoss, 1)
-	return s.gapCount * (math.Log(ratio) - 1 + 1/ratio)
+// getLikelihoodRatio returns the log-likelihood ratio of the observed rate against rate, if losses
+// are independent. With bursts it must be divided by their mean length.
+func (s lossSamples) getLikelihoodRatio(rate float64) float64 {
+	expectedCount := rate * max(s.sentCount, 1)
+	if s.lostCount <= 0 {
+		return expectedCount
+	}
+	return s.lostCount*math.Log(s.lostCount/expectedCount) - s.lostCount + expectedCount
+}
+
+// getLossyConfidence returns the confidence that loss exceeds backgroundLoss. A gap adds 0.2 at 2% loss,
+// 0.6 at 4% and 2.4 at 30%, whatever its length. The first adds nothing, because it starts the samples.
+func (s lossSamples) getLossyConfidence() float64 {
+	if s.gapCount <= 1 || s.getExcess() <= 0 {
+		return 0
+	}
+	return s.getLikelihoodRatio(backgroundLoss) * (s.gapCount - 1) / s.lostCount
 }
 
 // lossDetector is a two-sided cumulative-sum test of whether loss is above lossThreshold.
@@ -95,44 +109,59 @@ type lossDetector struct {
 	isLossy bool
 	// contrary holds the latest samples, for as long as their sum contradicts isLossy.
 	contrary lossSamples
-	// history holds the samples that support isLossy, up to the last loss.
+	// history holds the samples that support a verdict.
 	history    lossSamples
 	cleanRun   float64
 	lastLossAt time.Duration
 }
 
 // addSamples may end a verdict. The caller starts one, because the confidence that it needs varies.
-func (d *lossDetector) addSamples(now time.Duration, samples lossSamples) {
-	if d.contrary = d.contrary.add(samples); d.getEvidence() <= 0 {
-		d.contrary = lossSamples{}
-	}
-	if samples.lostCount > 0 {
-		d.history = d.history.add(samples).add(lossSamples{sentCount: d.cleanRun})
-		d.history = d.history.scale(min(maxHistoryGaps/d.history.gapCount, 1))
+// It returns the samples that have turned out to be background loss.
+func (d *lossDetector) addSamples(now time.Duration, samples lossSamples) (background lossSamples) {
+	if d.cleanRun += samples.sentCount; samples.lostCount > 0 {
 		d.cleanRun, d.lastLossAt = 0, now
-		return
 	}
-	d.cleanRun += samples.sentCount
-	gapSpacing := d.history.sentCount / max(d.history.gapCount, 1)
-	if d.isLossy && (d.cleanRun >= max(cleanRunFactor*gapSpacing, minCleanRun) || d.getEvidence() >= recoveryEvidence) {
+	d.contrary = d.contrary.add(samples)
+	switch excess := d.contrary.getExcess(); {
+	case !d.isLossy && excess <= 0:
+		background, d.contrary = d.contrary, lossSamples{}
+	case d.isLossy && excess >= 0:
+		d.declareLossy()
+	case d.isLossy && d.getConfidence() >= min(releaseConfidence+d.history.getLossyConfidence(), recoveryConfidence):
+		background = d.contrary
 		d.clearVerdict()
 	}
+	return background
 }
 
-// getEvidence returns by how many losses the latest samples contradict isLossy.
-func (d *lossDetector) getEvidence() float64 {
+// getConfidence returns the confidence that isLossy is wrong.
+func (d *lossDetector) getConfidence() float64 {
 	if d.isLossy {
-		return -d.contrary.getExcess()
+		return d.getCleanConfidence(d.contrary)
 	}
-	return d.contrary.getExcess()
+	return d.contrary.getLossyConfidence()
 }
 
-// declareLossy starts a verdict. The samples that led to it overstate the loss, so the history
-// starts with a prior of 2%.
+// getCleanConfidence returns the confidence that samples lack the loss that the history shows. A short
+// history is taken for 4% in bursts of 4, whose long clean runs are the easiest to mistake for none.
+func (d *lossDetector) getCleanConfidence(samples lossSamples) float64 {
+	if samples.getExcess() >= 0 {
+		return 0
+	}
+	model := d.history.add(lossSamples{sentCount: 300, lostCount: 12, gapCount: 3})
+	confidence := samples.getLikelihoodRatio(min(max(model.getRate(), lossLimit), 2*lossLimit)) * model.gapCount / model.lostCount
+	// Samples just under lossThreshold are far from 4%, but not from lossLimit.
+	return min(confidence, 2*samples.getLikelihoodRatio(lossLimit))
+}
+
+// declareLossy starts or confirms a verdict.
 func (d *lossDetector) declareLossy() {
-	d.isLossy, d.contrary, d.history, d.cleanRun = true, lossSamples{}, lossSamples{500, 10, 10}, 0
+	history := d.history.add(d.contrary)
+	d.isLossy, d.contrary, d.history = true, lossSamples{}, history.scale(maxHistoryGaps/max(history.gapCount, maxHistoryGaps))
 }
 
-func (d *lossDetector) clearVerdict() { d.isLossy, d.contrary = false, lossSamples{} }
+func (d *lossDetector) clearVerdict() {
+	d.isLossy, d.contrary, d.history = false, lossSamples{}, lossSamples{}
+}
 
 func (d *lossDetector) hasRecentLoss(now time.Duration) bool { return now-d.lastLossAt < lossMemory }

@@ -15,6 +15,7 @@ import (
 type sampledPort struct {
 	now    time.Duration
 	random *rand.Rand
+	link   Link
 	pool   lossPool
 	paths  []pathLoss
 }
@@ -34,7 +35,7 @@ func (s *sampledPort) sendDatagrams(datagramCount, lossyCount int, rate, burstLe
 				samples = lossSamples{1 + burstLength, burstLength, 1}
 			}
 			path := &s.paths[index]
-			path.setScope(s.now, path.addPooledSamples(s.now, &s.pool, samples, expeditedConfidence))
+			path.setScope(s.now, path.addPooledSamples(s.now, &s.pool, samples, s.link.getIdleThreshold(s.now, path)))
 		}
 	}
 }
@@ -67,7 +68,7 @@ func TestBackgroundLossCausesNoVerdict(t *testing.T) {
 		port := newSampledPort(1, 20)
 		for range 500 {
 			port.sendDatagrams(100, 20, 0.005, burstLength)
-			require.Equal(t, wire.LossOnFewPaths, port.pool.scope)
+			require.Equal(t, wire.LossOnFewPaths, port.pool.getScope())
 		}
 		assert.Zero(t, port.pool.verdictAt)
 	}
@@ -76,7 +77,7 @@ func TestBackgroundLossCausesNoVerdict(t *testing.T) {
 func TestPoolClassifiesPathsWithFewSamples(t *testing.T) {
 	port := newSampledPort(2, 119)
 	port.sendDatagrams(15, 119, 0.03, 1)
-	assert.Equal(t, wire.LossOnAllPaths, port.pool.scope)
+	assert.Equal(t, wire.LossOnAllPaths, port.pool.getScope())
 	port.sendDatagrams(10, 0, 0, 1)
 	for _, path := range port.paths {
 		require.False(t, path.isLossy)
@@ -90,9 +91,10 @@ func TestPoolDoesNotMarkCleanPathsLossy(t *testing.T) {
 
 	port = newSampledPort(3, 30)
 	port.sendDatagrams(1000, 25, 0.04, 1)
-	assert.Equal(t, wire.LossOnManyPaths, port.pool.scope)
+	assert.NotEqual(t, wire.LossOnFewPaths, port.pool.getScope())
 	for index, path := range port.paths {
 		assert.Equal(t, index < 25, path.isLossy, "path %d", index)
+		assert.False(t, path.sweep.isPending, "path %d may be presumed lossy", index)
 	}
 }
 
@@ -103,7 +105,7 @@ func TestReorderingIsNotLoss(t *testing.T) {
 	for _, missingCount := range []int{3, -1, 2, -1, -1, -1} {
 		now += reorderWindow / 3
 		gaps.commit(now, &ack)
-		gaps.add(missingCount)
+		gaps.add(missingCount, 1)
 		require.Zero(t, ack)
 	}
 	gaps.commit(now+2*reorderWindow, &ack)

@@ -1,34 +1,24 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	// A wrong verdict on a path without expedited traffic moves no call, so it needs less confidence.
-	idleConfidence      = 7
-	expeditedConfidence = 11
-	// deferredConfidence holds calls on a path with less than heavyLoss while the paths that they
-	// would move to are under test.
-	deferredConfidence = 20
-	heavyLoss          = 0.1
-	// With suspectConfidence, or suspectGapCount gaps above lossThreshold, a test runs until it decides.
-	suspectConfidence = 3
-	suspectGapCount   = 8
-	// accessSuspicionTime is how long traffic avoids an access path after two losses close together.
-	accessSuspicionTime = 4 * time.Second
-
-	// A test sends 1,000 probes a second, in trains that cost one system call each.
-	lossTrainLength   = 10
-	lossTrainInterval = 10 * time.Millisecond
-	// A long round shows 3% loss with a probability of 99.8%, and a short one with 78%.
-	longRoundSize  = 200
-	shortRoundSize = 50
+	// A test sends 1,000 probes a second, or 3,000 on a path with expedited traffic, in trains that
+	// cost one system call each.
+	idleTrainLength, idleTrainInterval           = 20, 20 * time.Millisecond
+	expeditedTrainLength, expeditedTrainInterval = 30, 10 * time.Millisecond
+	// At 4% loss, a short round has a gap with a probability of 91%, and a long one with 95% even
+	// if the loss comes in bursts of 4.
+	shortRoundSize = 60
+	longRoundSize  = 300
 	maxRoundSize   = 600
 	retestInterval = 500 * time.Millisecond
+	// From retestConfidence that a path has recovered, its retests need no budget of their own.
+	retestConfidence = 3
 	// trafficMemory is how long a link counts as in use after its last traffic.
 	trafficMemory = time.Minute
 )
@@ -40,92 +30,17 @@ type lossTest struct {
 	// avoidUntil is set on access links, where changing provider is cheaper than a test.
 	avoidUntil time.Duration
 	// isIncumbent means that the path carried expedited traffic when its pool's verdict began.
-	isIncumbent                               bool
-	remainingCount                            int
+	isIncumbent bool
+	// siblingLossAt is when traffic was last about to leave another path of the link.
+	siblingLossAt, candidateRoundAt           time.Duration
+	round                                     probeRound
 	roundStartedAt, lastTrainAt, nextRetestAt time.Duration
 }
 
-// isLossy reports whether traffic must avoid p. Calls leave a path only for a loss of its own.
-func (l *Link) isLossy(p *path) bool {
-	state := &p.loss
-	return state.isLossy && (!state.isPresumed || state.scope == wire.LossOnAllPaths && l.profile.Backbone && !state.isIncumbent)
-}
-
-// addLossSamples reports whether the path may need probes.
-func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (needsPoll bool) {
-	state, samples := &acked.loss, acked.size.discountProbe(countLossSamples(acked.lastAck, ack))
-	state.rate += (samples.lostCount - state.rate*samples.sentCount) / max(samples.sentCount, lossRateSamples)
-	scope := state.addPooledSamples(now, &l.getPools(acked).outbound, samples, l.getRequiredConfidence(now, acked))
-	if state.scope == wire.LossOnFewPaths {
-		state.isIncumbent = acked.carriesExpedited(now)
-	}
-	switch scope = max(scope, ack.LossScope); {
-	case state.scope == wire.LossOnFewPaths && scope == wire.LossOnManyPaths && state.isIncumbent:
-		state.scope = scope // One background loss must not move its calls.
-		state.requestTest(now)
-	case !acked.size.isNarrow():
-		state.setScope(now, scope)
-	}
-	if !l.profile.Backbone {
-		state.expireVerdict(now)
-	}
-	if ack.RequestsTest {
-		state.requestTest(now)
-	}
-	if state.verdictAt == now {
-		l.monitor.speculativeBudget.refill()
-	}
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount {
-		l.recordBurst(now, acked)
-	}
-	if samples.lostCount > 0 {
-		acked.size.requestProbe(now, true)
-		if !l.profile.Backbone && state.contrary.gapCount >= 2 {
-			state.avoidUntil = now + accessSuspicionTime
-		}
-		// Traffic is about to move to another provider, which may share the cause of the loss.
-		if l.hasTraffic(now) && (state.isSuspect() || state.verdictAt == now) {
-			for _, sibling := range l.paths {
-				sibling.loss.requestTest(now)
-			}
-		}
-	}
-	return samples.lostCount > 0 || state.isLossy || state.requestedAt == now
-}
-
-// addInboundSamples pools what has arrived since the last acknowledgement, and adds the result to ack.
-func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ack) {
-	state := &received.inbound.loss
-	samples := countLossSamples(received.inbound.pooledAck, *ack)
-	received.inbound.pooledAck = *ack
-	if received.lastAck.IsReverseNarrow {
-		samples = lossSamples{}
-	}
-	state.setScope(now, state.addPooledSamples(now, &l.getPools(received).inbound, samples, idleConfidence))
-	state.expireVerdict(now)
-	ack.LossScope, ack.RequestsTest = state.scope, state.requestedAt == now
-	if state.verdictAt == now {
-		received.loss.requestTest(now)
-	}
-}
-
-func (l *Link) getRequiredConfidence(now time.Duration, p *path) float64 {
-	isUnderTest := func(other *path) bool {
-		state := &other.loss
-		return other != p && !state.isLossy && l.delivers(other) && (state.remainingCount > 0 || other.awaitsRound())
-	}
-	switch {
-	case !p.carriesExpedited(now):
-		return idleConfidence
-	case p.loss.contrary.getRate() < heavyLoss && slices.ContainsFunc(l.paths, isUnderTest):
-		return deferredConfidence
-	}
-	return expeditedConfidence
-}
-
-func (t *lossTest) isSuspect() bool {
-	gapCount := t.contrary.gapCount
-	return !t.isLossy && (gapCount >= suspectGapCount || gapCount > 2 && t.contrary.getConfidence() >= suspectConfidence)
+// probeRound holds probes that have not left yet.
+type probeRound struct {
+	probeCount int
+	priority   probePriority
 }
 
 // awaitsRound reports whether the last probes are still unacknowledged.
@@ -136,27 +51,25 @@ func (l *Link) hasTraffic(now time.Duration) bool { return now-l.lastTrafficAt <
 func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) {
 	state := &current.loss
 	if !l.delivers(current) || !l.isTestAllowed(now) {
-		state.remainingCount = 0
+		state.round = probeRound{}
 		return
 	}
-	if state.remainingCount <= 0 {
-		if state.isLossy {
-			state.remainingCount = l.startRecoveryRound(now, current, actions)
-		} else {
-			state.remainingCount = l.startDetectionRound(now, current)
-		}
-		if state.remainingCount == 0 {
+	if state.round.probeCount <= 0 {
+		if state.round = l.startRound(now, current, actions); state.round.probeCount == 0 {
 			return
 		}
 		state.roundStartedAt = now
 	}
-	if actions.isDue(now, state.lastTrainAt, lossTrainInterval) && l.spendTotalBudget(now, lossTrainLength) > 0 {
+	trainLength, interval := idleTrainLength, idleTrainInterval
+	if current.carriesExpedited(now) && !state.isLossy && !state.sweep.isPending {
+		trainLength, interval = expeditedTrainLength, expeditedTrainInterval
+	}
+	if actions.isDue(now, state.lastTrainAt, interval) && l.admitTrain(now, current, trainLength) {
 		state.lastTrainAt = now
-		state.remainingCount -= lossTrainLength
 		train := &actions.LossTrains[current.provider]
-		train.DatagramCount, train.Request = lossTrainLength, wire.AckNormal
-		if state.remainingCount <= 0 && state.isLossy && state.contrary.sentCount >= shortRoundSize {
-			train.Request = wire.AckImmediate // The next round waits for it.
+		train.DatagramCount, train.Request = trainLength, wire.AckNormal
+		if state.round.probeCount -= trainLength; state.round.probeCount <= 0 {
+			train.Request = wire.AckFast // An immediate acknowledgement would lack the train's own gaps.
 		}
 	}
 }
@@ -176,48 +89,81 @@ func (l *Link) isTestAllowed(now time.Duration) bool {
 	return failingCount >= min(len(l.paths), 2) && l.hasTraffic(now)
 }
 
-// startDetectionRound returns how many probes to send on a path without a verdict.
-func (l *Link) startDetectionRound(now time.Duration, p *path) int {
+// startRound returns no probes if the path needs none, or if their budget is exhausted.
+func (l *Link) startRound(now time.Duration, p *path, actions *Actions) probeRound {
 	switch state := &p.loss; {
-	case state.isSuspect():
-		return l.spendTestBudget(now, shortRoundSize)
+	case state.isLossy:
+		return l.startRecoveryRound(now, p, actions)
+	case state.sweep.isUndecided() || l.isLossy(p) || state.sweep.isPending && p.carriesExpedited(now) && !state.isSuspect():
+		return l.startSweepRound(now, p)
+	case state.isSuspect() && p.carriesExpedited(now):
+		return probeRound{2 * shortRoundSize, priorityContradiction}
+	case state.isSuspect() || state.contrary.lostCount > 0 && l.hasLossIncident(now):
+		if !p.awaitsRound() {
+			return probeRound{min(int(state.contrary.getExcess()/lossThreshold)+idleTrainLength, longRoundSize), priorityContradiction}
+		}
+	case now-state.candidateRoundAt > testRequestLifetime && state.scope == wire.LossOnFewPaths && l.isCandidate(now, p):
+		state.candidateRoundAt = now
+		p.size.requestProbe(now, true)
+		if !l.hasLossIncident(now) {
+			return probeRound{longRoundSize, priorityExpedited} // The verdict on a sibling waits for it.
+		}
+		return probeRound{longRoundSize, priorityContradiction}
 	case state.requestedAt > state.roundStartedAt && now-state.requestedAt < testRequestLifetime:
 		p.size.requestProbe(now, true)
-		return l.spendTestBudget(now, longRoundSize)
+		return probeRound{shortRoundSize, priorityFirstRound}
 	case state.lastLossAt > state.roundStartedAt && now-state.lastLossAt < retestInterval:
-		return l.spendSpeculativeBudget(now, longRoundSize)
+		return probeRound{l.spendSpeculativeBudget(now, longRoundSize), priorityFirstRound}
 	}
-	return 0
+	return probeRound{}
 }
 
-// startRecoveryRound returns how many probes to send on a path with a verdict. Rounds are short and
-// rare until one is clean, and then each quadruples the number of clean samples.
-func (l *Link) startRecoveryRound(now time.Duration, p *path, actions *Actions) int {
-	state, budget := &p.loss, &l.getPools(p).retestBudget
-	cleanCount := int(state.cleanRun)
-	if state.getEvidence() >= recoveryEvidence/3 {
-		cleanCount = maxRoundSize
+// isCandidate reports whether loss elsewhere is about to move expedited traffic to p, or just has.
+func (l *Link) isCandidate(now time.Duration, p *path) bool {
+	return now-p.loss.siblingLossAt < retestInterval && l.hasExpeditedTraffic(now) ||
+		now-p.expeditedSince < retestInterval && l.hasLossIncident(now)
+}
+
+// startSweepRound triples the samples of a path whose pool is lossy.
+func (l *Link) startSweepRound(now time.Duration, p *path) probeRound {
+	if p.awaitsRound() {
+		return probeRound{}
 	}
-	roundSize := min(max(3*cleanCount, shortRoundSize), maxRoundSize)
-	switch {
+	samples := p.loss.sweep.samples
+	round := probeRound{min(max(2*int(samples.sentCount), 2*idleTrainLength), longRoundSize), priorityConfirmation}
+	switch hasLoss := samples.getExcess() > 0; {
+	case !hasLoss && samples.sentCount < idleTrainLength:
+		round.priority = priorityFirstRound
+	case hasLoss != l.isLossy(p):
+		round.priority = priorityContradiction
+	}
+	if !l.hasExpeditedTraffic(now) {
+		round.probeCount = l.monitor.sweepBudget.spend(now, round.probeCount, sweepProbeRate, sweepProbeBurst*int(round.priority)/int(priorityFirstRound))
+	}
+	return round
+}
+
+// startRecoveryRound retests a path with a verdict. Rounds are short and rare until one is clean, and
+// then each triples the clean samples.
+func (l *Link) startRecoveryRound(now time.Duration, p *path, actions *Actions) probeRound {
+	state, budget := &p.loss, &l.getPools(p).retestBudget
+	switch roundSize := 2 * int(state.contrary.sentCount); {
 	case p.awaitsRound():
-		return 0
-	case !l.isLossy(p) && cleanCount >= 2*shortRoundSize && !p.carriesExpedited(now):
-		return 0 // It is usable, and a single loss still ends that.
-	case !l.isLossy(p):
-		return l.spendTestBudget(now, max(roundSize/3, shortRoundSize))
-	case cleanCount >= longRoundSize:
+		return probeRound{}
+	case state.getConfidence() >= retestConfidence:
 		budget.refill() // The port's other paths have probably recovered too.
-		return l.spendTestBudget(now, roundSize)
-	case cleanCount >= shortRoundSize:
+		return probeRound{min(roundSize, maxRoundSize), priorityContradiction}
+	case l.hasExpeditedTraffic(now) && state.history.gapCount < 2*minVerdictGaps:
+		return probeRound{longRoundSize, priorityConfirmation} // The verdict may be wrong, and calls may need the path.
+	case state.cleanRun >= shortRoundSize || state.getConfidence() >= 1:
 		p.size.requestProbe(now, false)
-		return budget.spend(now, longRoundSize-cleanCount, retestProbeRate, 2*retestProbeBurst)
+		return probeRound{budget.spend(now, min(2*roundSize, longRoundSize), retestProbeRate, 2*retestProbeBurst), priorityConfirmation}
 	}
 	isDue := now >= state.nextRetestAt && now-state.roundStartedAt > retestInterval
 	state.nextRetestAt = l.getNextSlot(now, p, retestInterval)
 	actions.pollBy(state.nextRetestAt)
 	if !isDue {
-		return 0
+		return probeRound{}
 	}
-	return budget.spend(now, shortRoundSize, retestProbeRate, retestProbeBurst)
+	return probeRound{budget.spend(now, shortRoundSize, retestProbeRate, retestProbeBurst), priorityConfirmation}
 }

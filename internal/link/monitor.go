@@ -20,9 +20,11 @@ type Monitor struct {
 	falseAlarmCount atomic.Uint64
 	// These are when a healthy path to a PoP, or to an edge, last lost consecutive datagrams.
 	backboneBurstAt, accessBurstAt atomicTime
+	// lossIncidentAt is when the node last learned of a lossy backbone path.
+	lossIncidentAt atomicTime
 	// narrowAt is when a backbone path last turned out to be narrow.
-	narrowAt                                   atomicTime
-	testBudget, speculativeBudget, totalBudget probeBudget
+	narrowAt                                    atomicTime
+	sweepBudget, speculativeBudget, totalBudget probeBudget
 
 	mutex sync.Mutex
 }

@@ -19,7 +19,7 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 		for missingCount, arrivedAt := range []time.Duration{start, start + silence} {
 			header := wire.Header{SendTime: wire.NewTimestamp(arrivedAt)}
 			readAt := arrivedAt + time.Duration(missingCount)*backlogDelay
-			receiver.RecordReception(readAt, &Reception{Header: header, ArrivedAt: arrivedAt, DatagramCount: 1, MissingCount: missingCount})
+			receiver.RecordReception(readAt, &Reception{Header: header, ArrivedAt: arrivedAt, DatagramCount: 1, MissingCount: missingCount, GapCount: missingCount})
 			if hasOverflowed {
 				monitor.RecordOverflow(start + Tick)
 			}

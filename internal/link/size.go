@@ -81,7 +81,6 @@ func (d *sizeDetector) discountProbe(samples lossSamples) lossSamples {
 func (l *Link) evaluateSizeProbe(now time.Duration, acked *path, fullSizeAge uint8) {
 	state := &acked.size
 	if state.handleAck(now, acked.confirmedAt, fullSizeAge) {
-		acked.loss.pathLoss = pathLoss{} // The size explains its losses.
 		for _, sibling := range l.paths {
 			sibling.size.requestProbe(now, state.isUrgent)
 		}

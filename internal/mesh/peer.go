@@ -107,6 +107,11 @@ func (p *Peer) Configure(config *PeerConfig) {
 // SetHeartbeat turns the fast probes that detect the failure of a port on or off.
 func (p *Peer) SetHeartbeat(isEnabled bool) { p.updateLink(func() { p.link.SetHeartbeat(isEnabled) }) }
 
+// SetProbeAdmission is link.Link.SetProbeAdmission. admitsProbes must not call the peer.
+func (p *Peer) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
+	p.updateLink(func() { p.link.SetProbeAdmission(admitsProbes) })
+}
+
 // CheckPaths probes every path to the peer now.
 func (p *Peer) CheckPaths() { p.updateLink(p.link.CheckPaths) }
 

@@ -119,6 +119,7 @@ func (w *Worker) receiveData(run *receiveRun, datagram []byte) drop.Reason {
 	reception.Header = header
 	reception.DatagramCount++
 	reception.MissingCount += missingCount
+	reception.GapCount += min(max(missingCount, 0), 1)
 	reception.WireBytes += len(datagram) + peer.getOverhead(header.Provider)
 	reception.HasFullSize = reception.HasFullSize || len(datagram) >= wire.UnderlayMTU-wire.IPv6Overhead
 	return w.receiveRecords(run, body)

@@ -142,7 +142,11 @@ func (n *Node) configureNeighbor(entry *popEntry, ports *mesh.PeerConfig) {
 	if entry.neighbor == nil {
 		entry.neighbor = &neighbor{id: wire.PoPID(entry.endpoint.GetId()), name: entry.endpoint.GetName()}
 		entry.neighbor.peer = n.mesh.NewPeer(publicKey, mesh.RoleNeighbor, entry.neighbor)
-		entry.neighbor.capacity = capacity.NewPeer(entry.neighbor)
+		limits := capacity.NewPeer(entry.neighbor)
+		entry.neighbor.capacity = limits
+		entry.neighbor.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
+			return n.capacity.AdmitsBulk(now, limits, provider, true)
+		})
 	}
 	config.Profile = link.Profile{ProbeInterval: link.BackboneProbeInterval, Backbone: true}
 	config.Providers &= ports.Providers

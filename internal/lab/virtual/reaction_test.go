@@ -130,6 +130,7 @@ func (b *backbone) endsAtSitePoP(paths []underlay.PathID, site int) bool {
 
 // degradePaths applies set_paths with keys, in which FROM, TO and PROVIDER stand for the last path
 // of traced, and HALF and REST for two halves of the PoPs, less one that offers a clean detour.
+// A semicolon separates simultaneous events.
 func (b *backbone) degradePaths(traced *flow, keys string) (undo func()) {
 	topology, paths := b.network.topology, b.listFlowPaths(traced)
 	source, destination, provider := topology.SplitPathID(paths[len(paths)-1])
@@ -137,9 +138,14 @@ func (b *backbone) degradePaths(traced *flow, keys string) (undo func()) {
 	for index, pop := range topology.PoPs[1:] {
 		halves[index%2] = append(halves[index%2], pop.Name)
 	}
-	return b.network.applyFault("{action: set_paths, " + strings.NewReplacer(
+	keys = strings.NewReplacer(
 		"FROM", topology.PoPs[source].Name, "TO", topology.PoPs[destination].Name, "PROVIDER", topology.Providers[provider],
-		"HALF", "["+strings.Join(halves[0], ", ")+"]", "REST", "["+strings.Join(halves[1], ", ")+"]").Replace(keys) + "}")
+		"HALF", "["+strings.Join(halves[0], ", ")+"]", "REST", "["+strings.Join(halves[1], ", ")+"]").Replace(keys)
+	previousFaults := slices.Clone(b.network.faults)
+	for eventKeys := range strings.SplitSeq(keys, ";") {
+		b.network.applyFault("{action: set_paths, " + eventKeys + "}")
+	}
+	return func() { b.network.setFaults(previousFaults) }
 }
 
 // startRandomCalls starts two-way calls between random pairs of PoPs.
@@ -175,6 +181,7 @@ func TestReactionStatistics(t *testing.T) {
 						options.popCount = *reactionPoPs
 					}
 					before, during, after := test.measureReactions(t, options, *reactionPoPs)
+					t.Logf("during the fault: %+v, after it: %+v", during, after)
 					mutex.Lock()
 					defer mutex.Unlock()
 					for index, value := range [...]int{

@@ -1,0 +1,183 @@
+package link
+
+import (
+	"cmp"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vasterline.dev/vasterline/internal/lab/underlay"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// callLink is both ends of a backbone link with a round trip of 100 ms. A two-way call uses provider
+// 0, whose path from end 0 to end 1 loses datagrams as the emulator does.
+type callLink struct {
+	now    time.Duration
+	random *rand.Rand
+	ends   [2]*Link
+	pollAt [2]time.Duration
+	// arrivals holds the trains in flight, by arrival time.
+	arrivals map[time.Duration][]func()
+
+	conditions   underlay.Conditions
+	missingCount int
+	firstLossAt  time.Duration
+	probeCount   int
+}
+
+func newCallLink(seed uint64) *callLink {
+	created := &callLink{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), arrivals: map[time.Duration][]func(){}}
+	for index := range created.ends {
+		end := New(&Monitor{}, time.Duration(created.random.Uint32()))
+		end.SetProfile(Profile{ProbeInterval: BackboneProbeInterval, Backbone: true})
+		end.SetProviders(0b1111, 0)
+		end.Reset(created.now)
+		created.ends[index] = end
+	}
+	created.runUntil(2*time.Second+time.Duration(created.random.Int64N(int64(fillInterval))), created.isLossy)
+	return created
+}
+
+func (c *callLink) isLossy() bool { return c.ends[0].isLossy(c.ends[0].paths[0]) }
+
+// runUntil returns how long it took until isDone, or timeout.
+func (c *callLink) runUntil(timeout time.Duration, isDone func() bool) (elapsed time.Duration) {
+	for ; elapsed < timeout && !isDone(); elapsed += Tick {
+		c.now += Tick
+		for _, deliver := range c.arrivals[c.now] {
+			deliver()
+		}
+		delete(c.arrivals, c.now)
+		for sender, end := range c.ends {
+			if c.now%(20*time.Millisecond) == 0 {
+				c.pollAt[sender] = min(c.pollAt[sender], end.RecordSend(c.now, 0, wire.AckFast, 300))
+				c.sendTrain(sender, 0, Probe{DatagramCount: 1, Request: wire.AckFast})
+			}
+			if c.now < c.pollAt[sender] {
+				continue
+			}
+			var actions Actions
+			end.Poll(c.now, c.now, &actions)
+			c.pollAt[sender] = actions.NextPollAt
+			for _, current := range end.paths {
+				c.sendTrain(sender, current.provider, actions.Probes[current.provider])
+				c.sendTrain(sender, current.provider, actions.LossTrains[current.provider])
+				c.probeCount += actions.LossTrains[current.provider].DatagramCount
+			}
+		}
+	}
+	return elapsed
+}
+
+func (c *callLink) sendTrain(sender int, provider wire.ProviderID, train Probe) {
+	if train.DatagramCount == 0 {
+		return
+	}
+	var acks [wire.MaxProviders]wire.Ack
+	for acked := range train.Acks.All() {
+		acks[acked] = c.ends[sender].BuildAck(c.now, acked)
+	}
+	if ack, ok := c.ends[sender].TakeAck(c.now, provider); ok {
+		acks[provider] = ack
+		train.Acks.Add(provider)
+	}
+	reception := Reception{
+		Header:    wire.Header{Provider: provider, AckRequest: train.Request, SendTime: wire.NewTimestamp(c.now)},
+		ArrivedAt: c.now + 50*time.Millisecond, DatagramCount: train.DatagramCount, HasFullSize: train.IsPadded,
+	}
+	if sender == 0 && provider == 0 {
+		c.dropDatagrams(&reception)
+	}
+	if reception.DatagramCount == 0 {
+		return
+	}
+	c.arrivals[reception.ArrivedAt] = append(c.arrivals[reception.ArrivedAt], func() {
+		receiver := c.ends[1-sender]
+		c.pollAt[1-sender] = min(c.pollAt[1-sender], receiver.RecordReception(c.now, &reception), receiver.HandleAcks(c.now, provider, train.Acks, &acks))
+	})
+}
+
+func (c *callLink) dropDatagrams(reception *Reception) {
+	for range reception.DatagramCount {
+		if 100*c.random.Float64() >= c.conditions.GetLossPercent(c.missingCount > 0) {
+			reception.MissingCount += c.missingCount
+			reception.GapCount += min(c.missingCount, 1)
+			c.missingCount = 0
+			continue
+		}
+		c.missingCount++
+		reception.DatagramCount--
+		c.firstLossAt = cmp.Or(c.firstLossAt, c.now)
+	}
+}
+
+func TestVerdictFollowsTheFirstLoss(t *testing.T) {
+	for _, conditions := range []underlay.Conditions{{LossPercent: 3}, {LossPercent: 4, LossBurst: 2}, {LossPercent: 4, LossBurst: 4}} {
+		const seedCount = 100
+		lateCount := 0
+		for seed := range uint64(seedCount) {
+			call := newCallLink(seed)
+			call.conditions = conditions
+			call.runUntil(time.Minute, call.isLossy)
+			if call.now-call.firstLossAt > 3*time.Second {
+				lateCount++
+			}
+			isClean := func() bool { return !call.isLossy() }
+			assert.Equal(t, 10*time.Second, call.runUntil(10*time.Second, isClean), "%+v, seed %d", conditions, seed)
+			call.conditions = underlay.Conditions{}
+			assert.Less(t, call.runUntil(time.Minute, isClean), 4*time.Second, "%+v, seed %d", conditions, seed)
+		}
+		assert.LessOrEqual(t, lateCount, seedCount/20, "%+v", conditions)
+	}
+}
+
+func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
+	for _, conditions := range []underlay.Conditions{{LossPercent: 0.9}, {LossPercent: 0.5, LossBurst: 2}, {LossPercent: 0.9, LossBurst: 4}} {
+		call := newCallLink(1)
+		call.conditions = conditions
+		assert.Equal(t, 20*time.Minute, call.runUntil(20*time.Minute, call.isLossy), "%+v", conditions)
+	}
+}
+
+func TestLossTestNeedsSpareCapacity(t *testing.T) {
+	call := newCallLink(1)
+	call.ends[0].SetProbeAdmission(func(time.Duration, wire.ProviderID) bool { return false })
+	call.conditions, call.probeCount = underlay.Conditions{LossPercent: 4}, 0
+	call.runUntil(2*time.Second, call.isLossy)
+	assert.NotZero(t, call.firstLossAt)
+	assert.LessOrEqual(t, call.probeCount, 2*fillCount*int(2*time.Second/fillInterval))
+}
+
+var lossSeeds = flag.Uint64("loss-seeds", 0, "number of seeds for TestLossStatistics")
+
+// TestLossStatistics prints how long a verdict on one path takes. A minute means that there was none.
+func TestLossStatistics(t *testing.T) {
+	if *lossSeeds == 0 {
+		t.Skip("it takes a minute; run it with -loss-seeds")
+	}
+	for _, loss := range [][2]float64{{0.5, 2}, {0.9, 1}, {0.9, 4}, {2, 1}, {2, 2}, {3, 1}, {3, 2}, {4, 1}, {4, 2}, {4, 4}, {10, 1}, {30, 1}} {
+		var times, timesAfterLoss []time.Duration
+		probeCount := 0
+		for seed := range *lossSeeds {
+			call := newCallLink(1000 + seed)
+			call.conditions = underlay.Conditions{LossPercent: loss[0], LossBurst: loss[1]}
+			times = append(times, call.runUntil(time.Minute, call.isLossy))
+			timesAfterLoss = append(timesAfterLoss, call.now-call.firstLossAt)
+			probeCount += call.probeCount
+		}
+		slices.Sort(times)
+		slices.Sort(timesAfterLoss)
+		getPercentWithin := func(limit time.Duration) float64 {
+			count, _ := slices.BinarySearch(times, limit)
+			return 100 * float64(count) / float64(len(times))
+		}
+		t.Logf("%v%% in bursts of %v: median %v, max %v; within 3 s %.1f%%, 5 s %.1f%%, 1 min %.1f%%; after the first loss %v, p99 %v; %d probes",
+			loss[0], loss[1], times[len(times)/2], slices.Max(times), getPercentWithin(3*time.Second), getPercentWithin(5*time.Second),
+			getPercentWithin(time.Minute), timesAfterLoss[len(times)/2], timesAfterLoss[len(times)*99/100], probeCount/len(times))
+	}
+}
