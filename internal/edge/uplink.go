@@ -16,7 +16,7 @@ const (
 	// preferredProbeInterval bounds how long an idle site takes to notice a NAT rebind or a restart.
 	preferredProbeInterval = time.Second
 	standbyProbeInterval   = 5 * time.Second
-	// waitingProbeInterval applies to a primary PoP that is not ready.
+	// waitingProbeInterval applies to a PoP that is not ready.
 	waitingProbeInterval = 500 * time.Millisecond
 )
 
@@ -89,7 +89,7 @@ func (r *receiver) selectUplink() {
 	}
 	for index, current := range r.uplinks {
 		interval := standbyProbeInterval
-		if index == 0 && !current.isReady.Load() {
+		if !current.isReady.Load() {
 			interval = waitingProbeInterval
 		} else if index == 0 || current == best || r.Now() < r.moveEndsAt {
 			interval = preferredProbeInterval

@@ -26,9 +26,9 @@ type Damper struct {
 	releaseAt  time.Duration
 }
 
-// RecordFailure starts a failure, unless one is in progress.
+// RecordFailure starts a failure, unless an earlier one is in progress.
 func (d *Damper) RecordFailure(now time.Duration) {
-	if d.failedAt == 0 {
+	if d.failedAt == 0 || now < d.failedAt {
 		d.failedAt = now
 	}
 }

@@ -12,6 +12,9 @@ const (
 	staleGapAge = 1200 * time.Millisecond
 	// maxCountedGap keeps one short interruption from looking like sustained loss.
 	maxCountedGap = 10
+	// A path that is silent for minInterruption has missed a probe. Acknowledgements say so for interruptionMemory.
+	minInterruption    = BackboneProbeInterval * 6 / 5
+	interruptionMemory = 4 * BackboneProbeInterval
 )
 
 // Reception summarizes consecutive authentic datagrams of one lane.
@@ -34,6 +37,8 @@ type inbound struct {
 	hasFullSize    bool
 	laneSendTimes  [wire.LaneCount]wire.Timestamp
 	lastReceivedAt time.Duration
+	// resumedAt is the end of the last interruption.
+	resumedAt time.Duration
 	// lastFastRequestAt is when the peer last asked for wire.AckFast.
 	lastFastRequestAt time.Duration
 	// The peer awaits an acknowledgement by ackDueAt, unless request is wire.AckNone.
@@ -54,6 +59,9 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	state := &received.inbound
 	if header.SendTime.Sub(state.ack.SendTime) > 0 || now-state.lastReceivedAt > maxAckAge {
 		state.ack.SendTime, state.ack.ReceiveTime = header.SendTime, wire.NewTimestamp(reception.ArrivedAt)
+	}
+	if now-state.lastReceivedAt >= minInterruption {
+		state.resumedAt = now
 	}
 	state.lastReceivedAt, l.lastArrivalAt = now, max(l.lastArrivalAt, reception.ArrivedAt)
 	received.receivedBytes += uint64(reception.WireBytes)
@@ -112,6 +120,7 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
 	ack.IsReverseNarrow, ack.Lateness = received.size.mayBeNarrow(), l.monitor.lateness.get(now)
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
+	ack.IsUninterrupted = now-state.resumedAt > interruptionMemory
 	ack.IsPortDown = l.profile.ProbeInterval == 0 && l.monitor.IsPortDown(provider)
 	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
 		ack.FullSizeAge = uint8(max(age, 0))

@@ -145,7 +145,7 @@ func (l *Link) findPath(provider wire.ProviderID) *path {
 // Reset forgets all that depends on the peer's clock and counters, because the peer has started
 // anew, and probes every path. Poll must follow.
 func (l *Link) Reset(now time.Duration) {
-	if l.hasAlivePath() {
+	if l.resetAt != 0 {
 		l.peerDamper.RecordFailure(now - minFlapDuration) // However short, a restart is no false alarm.
 	}
 	// A restart explains the failure, so only a repeated one is held down.
@@ -240,6 +240,11 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
 	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
+	// Only the acknowledgements were lost, which is a failure of the opposite direction.
+	if !acked.liveness.isAlive && ack.IsUninterrupted && sentAt-acked.confirmedAt >= minInterruption {
+		l.peerDamper.CancelFailure()
+		acked.liveness.damper.CancelFailure()
+	}
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
 	l.evaluateSizeProbe(now, acked, ack.FullSizeAge)

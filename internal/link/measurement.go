@@ -16,8 +16,8 @@ type Measurement struct {
 	// RoundTrip is the base delay plus the delay of the fastest inbound path.
 	RoundTrip time.Duration
 	LossRate  float64
-	// IsInboundOnly means that the path is down and the opposite one still delivers, with InboundRawDelay.
-	IsInboundOnly   bool
+	// IsHeard means that the opposite path delivers, with InboundRawDelay.
+	IsHeard         bool
 	InboundRawDelay wire.Timestamp
 	// SentBytes and ReceivedBytes are cumulative and include IP and UDP headers.
 	SentBytes, ReceivedBytes uint64
@@ -41,7 +41,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			RawDelay:        current.delay.getBase(),
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),
-			IsInboundOnly:   current.isInboundOnly(now),
+			IsHeard:         current.isStillHeard(now),
 			InboundRawDelay: current.inbound.getRawDelay(),
 			SentBytes:       current.sentBytes,
 			ReceivedBytes:   current.receivedBytes,
@@ -50,9 +50,9 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 	return measurements
 }
 
-// isInboundOnly ignores the datagrams that were in flight when both directions failed.
-func (p *path) isInboundOnly(now time.Duration) bool {
-	return !p.liveness.isAlive && p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
+// isStillHeard ignores the datagrams that were in flight when both directions failed.
+func (p *path) isStillHeard(now time.Duration) bool {
+	return p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
 }
 
 func (l *Link) getConfirmedQuality(now time.Duration, p *path) Quality {

@@ -2,6 +2,7 @@ package pop
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,8 +80,9 @@ func (n *Node) BuildReport() *controlv1.Report {
 		Paths:        &controlv1.PathColumns{},
 		InboundPaths: &controlv1.PathColumns{},
 	}
+	var headlessPoPs []wire.PoPID
 	if table := n.routes.Load(); table != nil {
-		report.Epoch = uint64(table.Epoch)
+		report.Epoch, headlessPoPs = uint64(table.Epoch), table.HeadlessPoPs
 	}
 	var ports [wire.MaxProviders]controlv1.PortReport
 	for provider := range config.ports.Providers.All() {
@@ -90,6 +92,9 @@ func (n *Node) BuildReport() *controlv1.Report {
 	}
 	for peer := range config.allNeighbors {
 		peer.reportPaths(now, &n.capacity, report, &ports)
+		if !slices.Contains(report.Paths.Peers, uint32(peer.id)) || slices.Contains(headlessPoPs, peer.id) {
+			peer.reportInboundPaths(report.InboundPaths)
+		}
 		peer.reportDemands(report)
 	}
 	report.ConnectedSites = n.listConnectedSites()
@@ -132,7 +137,6 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 
 func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
 	measurements, bootID := n.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
-	isReachable := false
 	for _, path := range measurements {
 		rates := &n.pathRates[path.Provider]
 		sentBps := 8 * rates.sent.measure(now, path.SentBytes)
@@ -142,7 +146,6 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 		if state == controlv1.PathState_PATH_STATE_DOWN {
 			continue
 		}
-		isReachable = true
 		n.appendPath(report.Paths, bootID, state, path)
 		if capacityBps := capacities.GetPathCapacity(n.capacity, path.Provider); sentBps >= minReportedLoadBps || capacityBps > 0 {
 			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
@@ -150,11 +153,16 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 			})
 		}
 	}
+}
+
+// reportInboundPaths lists the working paths from the neighbor, which cannot report them itself.
+func (n *neighbor) reportInboundPaths(columns *controlv1.PathColumns) {
+	measurements, bootID := n.peer.AppendMeasurements(nil)
 	for _, path := range measurements {
-		if path.IsInboundOnly && !isReachable {
+		if path.IsHeard {
 			// Nothing measures its loss or datagram size, so it is a last resort.
 			inbound := link.Measurement{Provider: path.Provider, RawDelay: path.InboundRawDelay, RoundTrip: path.RoundTrip}
-			n.appendPath(report.InboundPaths, bootID, controlv1.PathState_PATH_STATE_DEGRADED, inbound)
+			n.appendPath(columns, bootID, controlv1.PathState_PATH_STATE_DEGRADED, inbound)
 		}
 	}
 }

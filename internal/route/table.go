@@ -25,6 +25,8 @@ type Table struct {
 	// UnreachablePoPs is the sorted list of egresses to which the controller knows no route. Their
 	// entries are those of an earlier epoch.
 	UnreachablePoPs []wire.PoPID
+	// HeadlessPoPs is the sorted list of reachable PoPs that do not report. Their peers report the delays from them.
+	HeadlessPoPs []wire.PoPID
 }
 
 // Entry holds the routes of one class to one egress PoP.
@@ -71,7 +73,8 @@ func (t *Table) Contains(class wire.ClassID, list wire.SegmentList) bool {
 // HasSameRoutes reports whether the tables differ in nothing but their epoch.
 func (t *Table) HasSameRoutes(other *Table) bool {
 	return t.Ingress == other.Ingress && slices.Equal(t.TransitPoPs, other.TransitPoPs) &&
-		slices.Equal(t.UnreachablePoPs, other.UnreachablePoPs) && slices.EqualFunc(t.Entries, other.Entries, Entry.equal)
+		slices.Equal(t.UnreachablePoPs, other.UnreachablePoPs) && slices.Equal(t.HeadlessPoPs, other.HeadlessPoPs) &&
+		slices.EqualFunc(t.Entries, other.Entries, Entry.equal)
 }
 
 // SumPlannedRates returns the demand that the solver placed on the entry, in bit/s.

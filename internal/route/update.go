@@ -26,6 +26,7 @@ func Diff(base, next *Table) *controlv1.RouteUpdate {
 		Checksum:          computeChecksum(next),
 		TransitBitmap:     encodeBitmap(next.TransitPoPs),
 		UnreachableBitmap: encodeBitmap(next.UnreachablePoPs),
+		HeadlessBitmap:    encodeBitmap(next.HeadlessPoPs),
 	}
 	joinEntries(base.Entries, next.Entries, func(before, after *Entry) {
 		switch {
@@ -59,6 +60,7 @@ func Apply(base *Table, update *controlv1.RouteUpdate) (*Table, error) {
 		Entries:         mergeEntries(base.Entries, changes),
 		TransitPoPs:     decodeBitmap(update.TransitBitmap),
 		UnreachablePoPs: decodeBitmap(update.UnreachableBitmap),
+		HeadlessPoPs:    decodeBitmap(update.HeadlessBitmap),
 	}
 	if checksum := computeChecksum(table); checksum != update.Checksum {
 		return nil, fmt.Errorf("epoch %s has checksum %#x, expected %#x", table.Epoch, checksum, update.Checksum)

@@ -26,6 +26,8 @@ func (s *solution) buildTable(search *searcher, source int) *route.Table {
 		table.Entries = s.appendEntries(table.Entries, search, p)
 		if p.shortest.isEmpty() {
 			table.UnreachablePoPs = append(table.UnreachablePoPs, s.PoPs[target].ID)
+		} else if s.PoPs[target].Headless {
+			table.HeadlessPoPs = append(table.HeadlessPoPs, s.PoPs[target].ID)
 		}
 	}
 	return table

@@ -30,6 +30,7 @@ const (
 	ackIsReverseNarrow = 8
 	ackIsPortDown      = 16
 	ackIsOverflowing   = 32
+	ackIsUninterrupted = 64
 )
 
 // Ack tells a peer what has arrived on one of its outbound paths. The counts are cumulative and
@@ -61,6 +62,8 @@ type Ack struct {
 	IsPortDown bool
 	// IsOverflowing says that the receiver itself has just dropped datagrams.
 	IsOverflowing bool
+	// IsUninterrupted says that no scheduled probe on the path has recently been missing.
+	IsUninterrupted bool
 	// Lateness is the recent peak of how late the receiver has run.
 	Lateness time.Duration
 	// Backlog is how long before the latest datagram on any provider one may have arrived that the
@@ -87,6 +90,9 @@ func (a Ack) Encode(value []byte) {
 	if a.IsPortDown {
 		value[ackFlagsOffset] |= ackIsPortDown
 	}
+	if a.IsUninterrupted {
+		value[ackFlagsOffset] |= ackIsUninterrupted
+	}
 	if a.IsOverflowing {
 		value[ackFlagsOffset] |= ackIsOverflowing
 	}
@@ -110,6 +116,7 @@ func ParseAck(value []byte) (Ack, bool) {
 		RequestsTest:    value[ackFlagsOffset]&ackRequestsTest != 0,
 		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
 		IsPortDown:      value[ackFlagsOffset]&ackIsPortDown != 0,
+		IsUninterrupted: value[ackFlagsOffset]&ackIsUninterrupted != 0,
 		IsOverflowing:   value[ackFlagsOffset]&ackIsOverflowing != 0,
 		Lateness:        time.Duration(value[22]) * time.Millisecond,
 		Backlog:         time.Duration(value[23]) * time.Millisecond,

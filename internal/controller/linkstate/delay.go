@@ -1,8 +1,6 @@
 package linkstate
 
 import (
-	"time"
-
 	"vasterline.dev/vasterline/internal/solver"
 )
 
@@ -65,9 +63,9 @@ func (f *delayFilter) addSample(micros float32) {
 }
 
 // filterDelays skips samples that were taken with another boot of either clock than the fitted one.
-func (d *Database) filterDelays(now time.Time) {
+func (d *Database) filterDelays() {
 	for _, pop := range d.pops {
-		if !pop.isReporting(now) || !pop.clock.hasFit(pop.bootID) {
+		if !pop.clock.hasFit(pop.bootID) {
 			continue
 		}
 		for to := range pop.peers {

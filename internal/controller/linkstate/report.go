@@ -127,7 +127,7 @@ func (d *Database) storeSamples(from int, columns *controlv1.PathColumns) []peer
 }
 
 // storeInboundPaths takes the receiver's measurements of the paths whose sender gets no
-// acknowledgement, because nothing from the receiver reaches it.
+// acknowledgement, and the delays of those whose sender does not report.
 func (d *Database) storeInboundPaths(to int, columns *controlv1.PathColumns) (hasChanged bool) {
 	states := make([]pathStateSet, len(d.pops))
 	for row := range d.iterateRows(to, columns) {
@@ -136,7 +136,7 @@ func (d *Database) storeInboundPaths(to int, columns *controlv1.PathColumns) (ha
 			continue
 		}
 		states[row.peerIndex][row.provider] = row.state
-		if peer := &sender.peers[to]; !peer.isListed {
+		if peer := &sender.peers[to]; !peer.isListed || !sender.isReporting(d.pops[to].reportedAt) {
 			peer.storeSample(d.pops[to].bootID, row)
 		}
 	}

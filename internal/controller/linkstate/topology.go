@@ -32,7 +32,7 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 		}
 	}
 	d.fitClocks(now)
-	d.filterDelays(now)
+	d.filterDelays()
 	d.setReportedStates(topology, now)
 	d.inferHeadlessStates(topology)
 	d.applyPortFailures(topology, now)

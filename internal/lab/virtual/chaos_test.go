@@ -31,3 +31,38 @@ func TestScenarios(t *testing.T) {
 		})
 	}
 }
+
+const overlapHeader = `
+underlay: {pops: 7}
+sites: {count: 40, tenants: 1}
+traffic: [{name: calls, class: voice, pairs: all_pops, packets_per_second: 2}, {name: office, flows: 40, packets_per_second: 2}]
+`
+
+// iad is the other PoP of the sites at sjc and gru, and sjc that of the site at iad.
+func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
+	const lastPoPEvents = `
+- {at: 1s, action: kill, pop: lhr}
+- {at: 1s, action: kill, pop: sjc}
+- {at: 1.5s, action: set_paths, down: true, `
+	for _, test := range []struct{ name, duration, events string }{
+		{"last PoP only sends", "9s", lastPoPEvents + "to: iad, one_way: true}"},
+		{"last PoP only receives", "9s", lastPoPEvents + "from: iad, one_way: true}"},
+		{"last PoP is cut off", "9s", lastPoPEvents + "from: iad}"},
+		{"standby restarts while the primary is cut off", "9s", `
+- {at: 1s, action: set_paths, from: sjc, down: true}
+- {at: 2s, for: 1.5s, action: kill, pop: iad}`},
+		{"paths from a headless PoP become slower", "12s", `
+- {at: 1s, action: partition, pops: iad}
+- {at: 4s, action: set_paths, providers: a, from: iad, one_way: true, add_delay_ms: 150}`},
+		{"all paths to a PoP are held down", "18s", `
+- {at: 1s, for: 2s, action: set_paths, from: fra, one_way: true, down: true}
+- {at: 8s, for: 1.3s, action: pause, pop: fra}`},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			description, err := scenario.Parse("overlap", []byte(overlapHeader+"duration: "+test.duration+"\nevents:"+test.events))
+			require.NoError(t, err)
+			playScenario(t, description)
+		})
+	}
+}

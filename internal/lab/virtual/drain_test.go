@@ -127,3 +127,21 @@ func TestClassAndPolicyChangesLoseNothing(t *testing.T) {
 		}
 	})
 }
+
+// sjc and nrt are the only transit PoPs from iad to sin, and sjc is in the hold-down of a repeated restart.
+func TestDrainOfATransitPoPWaitsForNoHoldDown(t *testing.T) {
+	t.Parallel()
+	faults := []string{"{action: set_paths, from: [iad, lhr, fra], to: sin, down: true}"}
+	runBackbone(t, backboneOptions{seed: 28, popCount: 6, initialFaults: faults}, func(b *backbone) {
+		flows := []*flow{b.startFlow(voice, 0, 2)}
+		for range 2 {
+			newPoPFailure(3)(b)()
+			time.Sleep(2 * time.Second)
+		}
+		b.assertNoLoss(observeFlows(flows, time.Second, func() {
+			b.setDrained(5, true)
+			require.True(b.t, b.waitUntilSafeToStop(5))
+			b.pops[5].stop()
+		}))
+	})
+}

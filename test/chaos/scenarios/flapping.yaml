@@ -11,7 +11,8 @@ traffic:
   - {name: broadcasts, class: voice, flows: 8}
   - {name: orders, class: trading, flows: 4, bidirectional: true}
   - {name: reachability, pairs: all_pops, packets_per_second: 2, packet_bytes: 64}
-  - {name: sparse, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
+  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400}
+  - {name: telemetry, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
   - {name: backups, class: bulk, flows: 6, packets_per_second: 100, packet_bytes: 1500}
 events:
   - {at: 6s, for: 1s, action: set_paths, providers: [a], down: true}

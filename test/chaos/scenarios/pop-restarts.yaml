@@ -1,7 +1,7 @@
 # PoPs return within a second or later, with their own, an empty or an old disk.
 name: pop-restarts
 seed: 103
-duration: 105s
+duration: 110s
 controllers: 3
 underlay: {pops: 16, path_capacity_mbps: 20, port_capacity_mbps: 60}
 sites: {count: 300, tenants: 6}
@@ -11,7 +11,8 @@ traffic:
   - {name: broadcasts, class: voice, flows: 8}
   - {name: orders, class: trading, flows: 4, bidirectional: true}
   - {name: reachability, pairs: all_pops, packets_per_second: 2, packet_bytes: 64}
-  - {name: sparse, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
+  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400}
+  - {name: telemetry, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
   - {name: backups, class: bulk, flows: 6, packets_per_second: 100, packet_bytes: 1500}
 events:
   - {at: 10s, for: 0.3s, action: kill, pop: iad}
@@ -22,6 +23,8 @@ events:
   - {at: 60s, for: 7s, action: kill, pop: nrt, disk: empty}
   - {at: 74s, for: 7s, action: pause, pop: busiest_home}
   - {at: 88s, for: 0.5s, action: kill, pop: fra}
-  - {at: 90s, for: 0.5s, action: kill, pop: fra}
-  - {at: 92s, for: 0.5s, action: kill, pop: fra}
-  - {at: 94s, for: 0.5s, action: kill, pop: fra}
+  # A first restart has no hold-down. From the second one on, a sparse flow must lose no further packet.
+  - {at: 93s, for: 0.5s, action: kill, pop: fra}
+  - {at: 95s, for: 0.5s, action: kill, pop: fra}
+  - {at: 97s, for: 0.5s, action: kill, pop: fra}
+  - {at: 99s, for: 0.5s, action: kill, pop: fra}

@@ -15,7 +15,7 @@ traffic:
   - {name: backups, class: bulk, flows: 6, packets_per_second: 100, packet_bytes: 1500}
 events:
   - {at: 6s, action: set_access, pop: iad, rebind: true}
-  - {at: 16s, for: 5s, action: set_access, pop: lhr, rebind: true}
+  - {at: 16s, for: 1s, action: set_access, pop: lhr, rebind: true}
   - {at: 26s, for: 7s, action: set_paths, providers: [a], down: true}
   - {at: 26s, action: set_access, pop: sin, rebind: true}
   - {at: 42s, action: set_access, pop: sjc, rebind: true}

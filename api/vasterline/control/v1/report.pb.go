@@ -90,8 +90,8 @@ type Report struct {
 	CustomerPacketsPerSecond uint64 `protobuf:"varint,10,opt,name=customer_packets_per_second,json=customerPacketsPerSecond,proto3" json:"customer_packets_per_second,omitempty"`
 	// IDs of the sites that have a working session with this PoP.
 	ConnectedSites []uint32 `protobuf:"varint,11,rep,packed,name=connected_sites,json=connectedSites,proto3" json:"connected_sites,omitempty"`
-	// Working paths from the peers that are not in `paths`. Their senders may get no acknowledgement.
-	// Each has its latest delay, and the last round trip that was measured.
+	// Working paths that their sender cannot report: it is not in `paths`, and so may get no
+	// acknowledgement, or it has no controller. Each has its latest delay and the last known round trip.
 	InboundPaths  *PathColumns `protobuf:"bytes,15,opt,name=inbound_paths,json=inboundPaths,proto3" json:"inbound_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
