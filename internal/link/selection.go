@@ -13,7 +13,7 @@ type Quality uint8
 // false alarm drops no packet.
 const (
 	Down Quality = iota
-	// Suspect has not timed out itself, but its port has.
+	// Suspect has not timed out itself, but a port at either end has.
 	Suspect
 	Lossy
 	// Narrow drops full-size datagrams. Senders split records into smaller ones there.
@@ -81,7 +81,7 @@ func (l *Link) rankPath(now time.Duration, p *path) Quality {
 	switch {
 	case !p.liveness.isAlive:
 		return Down
-	case l.monitor.IsPortDown(p.provider):
+	case l.monitor.IsPortDown(p.provider) || p.liveness.isPeerPortDown:
 		return Suspect
 	}
 	return l.rankWorkingPath(now, p)
@@ -95,7 +95,7 @@ func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
 		return Narrow
 	case now < l.getReleaseTime(p):
 		return Recovering
-	case p.isDrained || p.liveness.isPeerPortDown || now < p.delay.stepEnd || now < p.loss.avoidUntil,
+	case p.isDrained || now < p.delay.stepEnd || now < p.loss.avoidUntil,
 		p.size.mayBeNarrow() && !p.carriesExpedited(now):
 		return Avoided
 	}

@@ -273,3 +273,20 @@ func TestIdleSiteIsReachableSoonAfterARebind(t *testing.T) {
 		b.assertNoLoss(observeFlows(b.flows, 3*time.Second, func() {}))
 	})
 }
+
+func TestSparseFlowsPreferAHeldDownProviderToThreeFailedOnes(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 3, popCount: 4, siteCount: 60}, func(b *backbone) {
+		for range 2 {
+			undo := b.network.applyFault("{action: set_paths, providers: d, down: true}")
+			time.Sleep(stableTime)
+			undo()
+			time.Sleep(2 * time.Second)
+		}
+		for site := range 59 {
+			b.startFlow(trafficKind{0, 2 * time.Second, 64}, site, site+1)
+		}
+		time.Sleep(3 * time.Second)
+		b.assertMaxGap(observeFlows(b.flows, 7*time.Second, func() { b.network.applyFault("{action: set_paths, providers: [a, b, c], down: true}") }), recoveryLimit)
+	})
+}
