@@ -4,7 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 var (
 	latenessMetric    = prometheus.NewDesc("vasterline_timer_lateness_seconds", "Recent peak of how late the node ran. It lengthens failure detection.", nil, nil)
-	alarmsMetric      = prometheus.NewDesc("vasterline_path_alarms_total", "Paths taken down by a timeout.", nil, nil)
+	alarmsMetric      = prometheus.NewDesc("vasterline_path_alarms_total", "Paths taken down.", nil, nil)
 	falseAlarmsMetric = prometheus.NewDesc("vasterline_path_false_alarms_total", "Paths taken down that proved to be working.", nil, nil)
 	rekeysMetric      = prometheus.NewDesc("vasterline_rekeys_total", "Sessions that replaced one with a peer that had not restarted.", nil, nil)
 )

@@ -79,6 +79,8 @@ type Peer struct {
 	initiation  initiation
 	nextKeyID   uint8
 	isRemoved   bool
+	// staleAddresses are the providers not heard since a site's address changed on another one.
+	staleAddresses link.ProviderSet
 
 	nextCopySequence atomic.Uint64
 	copyWindow       session.Window
@@ -123,6 +125,18 @@ func (p *Peer) updateLink(update func()) {
 	update()
 	p.mutex.Unlock()
 	p.node.pollSoon(p)
+}
+
+// followAddress adopts the source of a site's datagram, and reports whether its other addresses
+// are in doubt. A NAT changes all mappings at once, and may change them back.
+func (p *Peer) followAddress(provider wire.ProviderID, source Address) bool {
+	if previous := p.addresses[provider]; previous != source && previous.Remote.IsValid() {
+		p.staleAddresses = ^link.ProviderSet(0)
+	}
+	p.setAddress(provider, source)
+	wasStale := p.staleAddresses.Contains(provider)
+	p.staleAddresses &^= 1 << provider
+	return wasStale
 }
 
 func (p *Peer) setAddress(provider wire.ProviderID, address Address) {

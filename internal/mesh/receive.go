@@ -223,13 +223,9 @@ func (p *Peer) recordRun(now time.Duration, run *receiveRun) time.Duration {
 		arrival = wire.AnyProvider
 	} else {
 		p.lastHeardAt = now
-		if p.role == RoleSite && run.reception.MissingCount >= 0 {
-			// A NAT that has changed one mapping has probably dropped those of the other providers.
-			if previous := p.addresses[arrival]; previous != run.source && previous.Remote.IsValid() {
-				p.link.CheckPaths()
-				pollAt = now
-			}
-			p.setAddress(arrival, run.source)
+		if p.role == RoleSite && run.reception.MissingCount >= 0 && p.followAddress(arrival, run.source) {
+			p.link.CheckPaths()
+			pollAt = now
 		}
 		pollAt = min(pollAt, p.link.RecordReception(now, &run.reception))
 	}

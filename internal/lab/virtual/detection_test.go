@@ -268,3 +268,18 @@ func TestSparseFlowsSurviveARebindDuringAProviderOutage(t *testing.T) {
 		}), recoveryLimit)
 	})
 }
+
+func TestReceiveOnlySitesSurviveARebindThatIsUndone(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 4, popCount: 3, siteCount: 150}, func(b *backbone) {
+		sites := b.listSitesAt(0)
+		for _, site := range sites {
+			b.startFlow(trafficKind{0, 2 * time.Second, 64}, 2, site)
+		}
+		time.Sleep(3 * time.Second)
+		b.assertMaxGap(observeFlows(b.flows, 5*time.Second, func() {
+			defer b.network.applyFault("{action: set_access, pop: iad, rebind: true}", sites...)()
+			time.Sleep(time.Second)
+		}), recoveryLimit)
+	})
+}

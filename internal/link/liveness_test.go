@@ -1,0 +1,73 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	bothProviders = ProviderSet(3)
+	// lastDeliveryAt is the send time of the last acknowledged datagrams of newSilentLink.
+	lastDeliveryAt = time.Hour
+)
+
+// acknowledgeBoth reports the latest send time of each provider. Neither has any delay.
+func (l *Link) acknowledgeBoth(now, backlog time.Duration, sendTimes ...time.Duration) {
+	var acks [wire.MaxProviders]wire.Ack
+	for provider, sentAt := range sendTimes {
+		timestamp := wire.NewTimestamp(sentAt)
+		acks[provider] = wire.Ack{Provider: wire.ProviderID(provider), SendTime: timestamp, ReceiveTime: timestamp, Backlog: backlog}
+	}
+	l.HandleAcks(now, 1, bothProviders, &acks)
+}
+
+// newSilentLink returns a link with three unacknowledged voice packets on provider 0.
+func newSilentLink() *Link {
+	created := New(&Monitor{}, 0)
+	created.SetProviders(bothProviders, 0)
+	created.acknowledgeBoth(lastDeliveryAt, 0, lastDeliveryAt, lastDeliveryAt)
+	for index := range time.Duration(3) {
+		created.RecordSend(lastDeliveryAt+(index+1)*20*time.Millisecond, 0, wire.AckFast, 200)
+	}
+	return created
+}
+
+func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
+	const now = lastDeliveryAt + 70*time.Millisecond
+	for name, test := range map[string]struct {
+		otherSentAt, backlog time.Duration
+		hasBursts, isAlive   bool
+	}{
+		"overtaken":       {now, 0, false, false},
+		"both delayed":    {lastDeliveryAt, 0, false, true},
+		"within jitter":   {now - 10*time.Millisecond, 0, false, true},
+		"not read yet":    {now, 30 * time.Millisecond, false, true},
+		"a burst of loss": {now, 0, true, true},
+	} {
+		silent := newSilentLink()
+		if test.hasBursts {
+			silent.recordBurst(lastDeliveryAt, silent.paths[1])
+		}
+		silent.acknowledgeBoth(now, test.backlog, lastDeliveryAt, test.otherSentAt)
+		assert.Equal(t, test.isAlive, silent.paths[0].liveness.isAlive, name)
+	}
+}
+
+func TestSilenceTimeoutFollowsLatenessAndUnreadInput(t *testing.T) {
+	measureTimeout := func(lateness, backlog time.Duration) time.Duration {
+		silent, now := newSilentLink(), lastDeliveryAt+60*time.Millisecond
+		silent.peerLateness = lateness
+		for ; silent.hasAlivePath() && now < lastDeliveryAt+time.Second; now += Tick {
+			silent.Poll(now, now-backlog, &Actions{})
+		}
+		return now - lastDeliveryAt
+	}
+	base := measureTimeout(0, 0)
+	assert.Less(t, base, 250*time.Millisecond)
+	assert.InDelta(t, base+200*time.Millisecond, measureTimeout(110*time.Millisecond, 0), float64(Tick))
+	assert.GreaterOrEqual(t, measureTimeout(0, 100*time.Millisecond), base+100*time.Millisecond)
+}
