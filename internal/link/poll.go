@@ -131,9 +131,9 @@ func (l *Link) attachAcks(now time.Duration, actions *Actions) {
 }
 
 // requestAck adds a probe and starts its timeout.
-func (l *Link) requestAck(now time.Duration, probed *path, request wire.AckRequest, actions *Actions) *Probe {
+func (l *Link) requestAck(now time.Duration, probed *path, request wire.AckRequest, actions *Actions) {
 	actions.pollBy(l.expectAck(now, probed, request))
-	return actions.addProbe(probed.provider, request)
+	actions.addProbe(probed.provider, request)
 }
 
 // getNextSlot returns the next time on a fixed grid on which the link's paths take turns.
