@@ -123,3 +123,31 @@ func TestEpochRestoresARouteThatWasNoLongerProbed(t *testing.T) {
 		f.table.Epoch++
 	}
 }
+
+func TestOneReplyRefutesTheSuspicionOfAPoP(t *testing.T) {
+	f := newFixture()
+	f.selectCopies()
+	f.Select(f.now, f.table, primaryTransit, class)
+	f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Failed})
+	f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Working})
+	require.Equal(t, backup, f.selectCopies()[0].Segments)
+	for _, request := range f.Poll(f.now, nil) {
+		f.HandleProbeReply(f.now, primaryTransit, wire.ProbeReply{ID: request.Probe.ID, SendTime: request.Probe.SendTime, Reachability: wire.Reachable})
+	}
+	assert.Equal(t, primary, f.selectCopies()[0].Segments)
+}
+
+func TestRouteOverAFailedLinkIsProbedLess(t *testing.T) {
+	countProbes := func(reachable wire.PoPSet) (probeCount int) {
+		f := newFixture()
+		f.selectCopies()
+		f.HandleHopDown(f.now, primaryTransit, egress)
+		f.SetReachable(primaryTransit, reachable)
+		for end := f.now + 3*time.Second; f.now < end; f.now += retryInterval {
+			probeCount += len(f.Poll(f.now, nil))
+		}
+		return probeCount
+	}
+	assert.Equal(t, 15, countProbes(wire.PoPSet{}.Add(egress)))
+	assert.Equal(t, 2, countProbes(wire.PoPSet{}))
+}

@@ -2,7 +2,6 @@ package failover
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/route"
@@ -165,9 +164,7 @@ func (t *Tracker) getRouteTarget(now time.Duration, epoch wire.Epoch, pops wire.
 	}
 	target := t.addTarget(now, &Target{pops: pops, siteKey: siteKey{egress: pops.Egress()}})
 	t.routes[pops] = target
-	isSuspect := func(segment wire.Segment) bool { return now-t.suspectedAt[segment.PoP()] < suspicionDuration }
-	// Without a direct link, nothing but a probe shows that the egress still holds the session.
-	if t.neighbors[target.egress].State == Failed || slices.ContainsFunc(pops[:], isSuspect) {
+	if t.needsConfirmation(now, pops) {
 		t.lowerState(now, target, Unconfirmed)
 	}
 	return target

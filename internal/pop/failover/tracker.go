@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// suspicionDuration bridges the time until every PoP's reachable set shows a failure.
-	suspicionDuration = 3 * time.Second
 	// When overload fails every route at once, their probes must not sustain it.
 	maxProbeRate, maxProbeBurst = 150, 600
 	cleanupInterval             = 10 * time.Second
@@ -39,7 +37,7 @@ type Tracker struct {
 	lastID  uint32
 	// pending holds the targets that are not Working or await a reply.
 	pending     map[*Target]struct{}
-	suspectedAt map[wire.PoPID]time.Duration
+	suspicions  map[wire.PoPID]suspicion
 	neighbors   map[wire.PoPID]Neighbor
 	reachable   map[wire.PoPID]wire.PoPSet
 	probeBudget *rate.Limiter
@@ -67,7 +65,7 @@ func NewTracker(self wire.PoPID) *Tracker {
 		routes:      map[wire.SegmentList]*Target{},
 		targets:     map[uint32]*Target{},
 		pending:     map[*Target]struct{}{},
-		suspectedAt: map[wire.PoPID]time.Duration{},
+		suspicions:  map[wire.PoPID]suspicion{},
 		neighbors:   map[wire.PoPID]Neighbor{},
 		reachable:   map[wire.PoPID]wire.PoPSet{},
 	}
@@ -182,17 +180,6 @@ func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
 	t.suspectPoP(now, pop)
 }
 
-// suspectPoP treats the failure of a hop as possibly that of the PoP behind it. Traffic then goes
-// straight to a route or egress without that PoP, instead of trying each route through it in turn.
-func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
-	t.suspectedAt[pop] = now
-	for _, target := range t.routes {
-		if target.containsPoP(pop) && getAge(&target.lastUsedAt, now) > busyDuration {
-			t.lowerState(now, target, Unconfirmed)
-		}
-	}
-}
-
 // HandleSiteNotice processes a notice about the link from egress to a site.
 func (t *Tracker) HandleSiteNotice(now time.Duration, egress wire.PoPID, notice wire.SiteNotice) {
 	t.mutex.Lock()
@@ -291,6 +278,7 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply w
 		t.setState(target, Recovering)
 	}
 	t.releaseTarget(now, target)
+	t.refuteSuspicions(now, sentAt, target.pops)
 }
 
 // releaseTarget ends a hold-down that has run out.
@@ -317,7 +305,7 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 	nextPollAt := now + retryInterval
 	for target := range t.pending {
 		t.releaseTarget(now, target)
-		if getAge(&target.neededAt, now) > probeRetention {
+		if getAge(&target.neededAt, now) > probeRetention || t.shouldDeferProbe(now, target) {
 			continue
 		}
 		if getAge(&target.nextProbeAt, now) >= 0 {
@@ -334,6 +322,11 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 	}
 	t.nextPollAt.Store(int64(nextPollAt))
 	return requests
+}
+
+// shouldDeferProbe leaves the budget to routes that may work. The probes of a failed link show its return.
+func (t *Tracker) shouldDeferProbe(now time.Duration, target *Target) bool {
+	return target.site == 0 && getAge(&target.nextProbeAt, now) < activeProbeInterval && t.evaluateHops(target.pops).state <= Unconfirmed
 }
 
 func (t *Tracker) removeUnusedTargets(now time.Duration) {
