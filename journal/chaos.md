@@ -85,6 +85,55 @@ was not valid. In all 164 runs no safety promise was broken and no packet was de
 | Seed 2, 1 of 6 runs | Stretch 1.30 for two flows on paths that no event touched. | Not established. |
 | `rebind` | One flow of 0.5 packets a second lost two packets. | Not established. Checking all paths after a changed address did not remove it in every run. |
 
+## The same schedules in virtual time
+
+`TestScenarios` feeds the lab's checker from the virtual-time backbone. For seed 50 it reported 8 stretch violations and 6 outages,
+as the real lab did. I had hoped for hundreds of seeds, but one took 140 CPU-seconds, with no dominant cost in the profile. The search
+therefore used the seeds that draw 8 PoPs, with 40 sites and a quarter of the calls. Six of about 80 failed.
+
+### A last PoP that works one way
+
+Seed 50 had three causes. The controller kept the routes that it had computed while the paths went down one by one. An ingress
+without any reply picked the destination's primary PoP, which was dead. And one source could reach the cut-off PoP only as its own standby.
+
+| Option | Verdict |
+| --- | --- |
+| Relay acknowledgements, notices and handshakes through the controller | Not built. It covers the most, but every timeout would then depend on the leader, and an election would count as a flap. |
+| Send to both of the destination's PoPs, and let the edge discard one copy | Not built. It needs no controller, but puts "never delivered twice" at risk and leaves the stretch. |
+| Receivers report the paths, the epoch lists unreachable egresses, and the ingress diverts a flow to the standby | Built. It is all state, with no new timer. The failing rounds of seeds 24, 48 and 50 pass, and so does seed 50 with the direction reversed. |
+
+A diverted flow returns without a lease or a lost packet, because the active PoP keeps getting a copy to judge.
+Still broken, each seen in virtual time: that PoP restarts (no handshake), has no controller, or cannot learn that the destination's
+access link failed. The site can then use only one direction anyway.
+
+### What the search found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Stretch 1.87 through a PoP without a controller | Its paths became 150 ms slower, and only it could report that. | Its peers report those delays. |
+| Outages of 6 s after a standby restarted, with the primary cut off | The edge saw "not ready" once, and probed a standby every 5 s. | Any PoP that is not ready is probed every 500 ms. |
+| Stretch of 1.14 after a one-way failure and then a pause of one PoP; 27 in a reduced scenario | The paths that had worked throughout counted a flap, since their acknowledgements were lost. The one peer that missed the pause had the only path without a hold-down, and attracted every route. | An acknowledgement says whether a probe was missing. If none was, there is no hold-down. |
+
+My first guess for the last one was that the ingress preferred a backup to a held-down planned route. Keeping the planned route changed
+nothing, and I removed it. Two other stretch failures did not recur in their rounds after failure detection was redesigned; their cause is not established.
+
+### Review of the three changed scenarios
+
+None was as strict as before. At 1.25 packets a second a flow may lose three packets in a row, and at 0.5 only one, in every event
+of the scenario. "Whatever the backbone does" was also wrong, because a hold-down prevents the later losses. The originals showed:
+
+| Scenario | Finding | Now |
+| --- | --- | --- |
+| `pop-restarts` | An outage of 8 s: sites returned to a crash-looping PoP four times. A restart did not count if a timeout had noticed it under 300 ms earlier. | Fixed. Both packet rates run. One more restart precedes the loop by 5 s, because a first restart has no hold-down by design, so the first two can each cost a packet. |
+| `flapping` | With three providers down and the fourth held down, an edge tried the dead ones in turn, a packet each. | A path whose far port is down ranks below one in hold-down: 11 violations became 1. Both packet rates run. |
+| `rebind` | Two rebinds 1 s apart cost sparse flows two packets. | The original timing is restored. |
+
+### Probes that pass while data does not
+
+The first test of a stuck queue failed. With one of four workers blocked, the others answered the probes, and flows stopped for as long
+as it lasted. Repeating route probes in the data's own lane would detect that, but an overloaded PoP drops that lane first, and routes would
+flap. Exiting would turn a stall into a restart. The PoP now suspends all workers while one is stuck, which gave a gap of 1.6 s.
+
 ## Soak
 
 The hour-long run, on `a93f33e` and 4 vCPUs, had 120 faults, 6.6 million packets and 31,871 acknowledged writes. Every promise

@@ -89,3 +89,21 @@ After that, 90 of 90 runs passed.
 In the lab, with real delays, draining and restarting 8 PoPs in turn lost nothing in three runs, with the undrain 2 to 8 s after the
 restart. A drain no longer waits for the other PoP's hold-down, the suspected cause of the 44 s drain above. The 12 machines were not
 tried again, nor was an undrain at once.
+
+## Drains that end only when it is safe
+
+Tests in virtual time now stop a PoP the moment its status allows, and undrain it at once. All but the last of these failed first.
+
+| Test | Result before | Change |
+| --- | --- | --- |
+| Idle sites start calls when the drain ends | A call lost 15 packets. Idle edges had not yet probed their PoP. The port drain lost packets too. | The drained PoP's report must arrive 1.5 s after every PoP has the drain. |
+| A packet every 1.9 s, from a site with no other PoP | "Safe" between two packets | The reported rate is 0 only after 2 s without a packet. |
+| Twelve restarts in turn, each undrained before or just after the start | One or two packets lost at about a third of them | The epoch of the undrain came from reports of the old process, and neighbors still held its session. Routes through an undrained PoP now pass a probe first. |
+| Six changes of class and policy under traffic | No loss | None |
+
+The probe was first tied to the revision of the undrain, and packets were still lost when the epoch came first. It now follows the
+epoch. Reading the status code also showed that every drain was "safe" while no PoP reported, because all then look down.
+A drain now takes about 3 s instead of 1.2 s, and the guide no longer waits before the undrain.
+
+The drain of a transit PoP whose only alternative is held down hangs if the earlier hold-down change is reverted, and ends with it.
+That fits the 44 s drain, although the 12 machines were not tried again.
