@@ -19,7 +19,9 @@ const (
 	// A verdict ends at releaseConfidence plus the confidence that supports it, up to recoveryConfidence.
 	releaseConfidence  = 9
 	recoveryConfidence = 16
-	maxHistoryGaps     = 50
+	// A verdict that background loss has caused rarely gets confirmedGapCount gaps.
+	confirmedGapCount = 10
+	maxHistoryGaps    = 50
 	// lossMemory without a loss ends a verdict that gets too few samples for either.
 	lossMemory = 8 * time.Second
 	// lossRateSamples is the memory of the reported loss rate.
@@ -163,5 +165,7 @@ func (d *lossDetector) declareLossy() {
 func (d *lossDetector) clearVerdict() {
 	d.isLossy, d.contrary, d.history = false, lossSamples{}, lossSamples{}
 }
+
+func (d *lossDetector) isConfirmed() bool { return d.history.gapCount >= confirmedGapCount }
 
 func (d *lossDetector) hasRecentLoss(now time.Duration) bool { return now-d.lastLossAt < lossMemory }

@@ -20,7 +20,8 @@ const (
 	// releaseConfidence, because an error would attract calls.
 	sweepConfidence = 4
 	// backgroundSamples is the memory of a pool's background loss.
-	backgroundSamples = 5000
+	backgroundSamples = 3000
+	negligibleLoss    = backgroundLoss / 10
 
 	// Each verdict on a path starts a test of relatedTestCount other paths of its port.
 	relatedTestCount = 8
@@ -79,8 +80,9 @@ type verdictThreshold struct{ gapCount, confidence float64 }
 
 // isReached needs more confidence the more the pool's clean paths lose, up to verdictConfidence.
 func (t verdictThreshold) isReached(samples lossSamples, backgroundRate float64) bool {
+	weight := min(max(backgroundRate-negligibleLoss, 0)/backgroundLoss, 1)
 	return samples.gapCount >= t.gapCount &&
-		samples.getLossyConfidence() >= max(t.confidence, verdictConfidence*min(backgroundRate/backgroundLoss, 1)-1)
+		samples.getLossyConfidence() >= max(t.confidence, min(t.confidence+weight*verdictConfidence, verdictConfidence))
 }
 
 // pathLoss is the loss of one path, as a member of a pool. Both ends of the path keep one: the
@@ -118,9 +120,8 @@ func (p *pathLoss) addPooledSamples(now time.Duration, pool *lossPool, samples l
 	if !pool.detector.isLossy {
 		pool.lossyCount = max(pool.lossyCount-background.gapCount/gapsPerVerdict, 0)
 	}
-	// Only paths that count as clean can start the pool's verdict, and only the others can end it.
-	weight, countsAsLossy := 0.0, wasLossy || p.sweep.isPending && pool.getScope() == wire.LossOnAllPaths
-	if headroom := maxPooledConfidence - previousConfidence; countsAsLossy == pool.detector.isLossy && headroom > 0 {
+	weight := 0.0
+	if headroom := maxPooledConfidence - previousConfidence; headroom > 0 && pool.acceptsSamples(p, wasLossy) {
 		weight = headroom / max(confidence-previousConfidence, headroom)
 	}
 	pool.addSamples(now, samples.scale(weight))
@@ -154,6 +155,18 @@ func (s *sweepState) addSamples(pool *lossPool, samples lossSamples) {
 }
 
 func (s *sweepState) isUndecided() bool { return s.isPending && s.cleanConfidence < sweepConfidence }
+
+// acceptsSamples lets only paths without a verdict start the pool's. Clean samples end it only if they
+// are from paths that were certainly lossy, or follow those of such a path.
+func (p *lossPool) acceptsSamples(member *pathLoss, wasLossy bool) bool {
+	switch p.getScope() {
+	case wire.LossOnFewPaths:
+		return !wasLossy
+	case wire.LossOnManyPaths:
+		return wasLossy && (member.isConfirmed() || p.background.getRate(true) < negligibleLoss || p.detector.getConfidence() >= retestConfidence)
+	}
+	return wasLossy || member.sweep.isPending
+}
 
 func (p *lossPool) addSamples(now time.Duration, samples lossSamples) {
 	detector := &p.detector

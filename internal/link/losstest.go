@@ -153,7 +153,7 @@ func (l *Link) startRecoveryRound(now time.Duration, p *path, actions *Actions) 
 	case state.getConfidence() >= retestConfidence:
 		budget.refill() // The port's other paths have probably recovered too.
 		return probeRound{min(roundSize, maxRoundSize), priorityContradiction}
-	case l.hasExpeditedTraffic(now) && state.history.gapCount < 2*minVerdictGaps:
+	case l.hasExpeditedTraffic(now) && !state.isConfirmed():
 		return probeRound{longRoundSize, priorityConfirmation} // The verdict may be wrong, and calls may need the path.
 	case state.cleanRun >= shortRoundSize || state.getConfidence() >= 1:
 		p.size.requestProbe(now, false)

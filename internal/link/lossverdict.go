@@ -11,7 +11,7 @@ const (
 	// During an incident, minVerdictGaps make an idle path lossy, and incumbentConfidence one with calls.
 	minVerdictGaps      = 3
 	incumbentConfidence = 3
-	incidentDuration    = 4 * time.Second
+	incidentDuration    = 3 * time.Second
 	// deferredConfidence holds calls on a path with less than heavyLoss while the paths that they
 	// would move to are under test.
 	deferredConfidence = 20
@@ -50,7 +50,7 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 		state.requestTest(now)
 	}
 	if ack.RequestsTest || state.verdictAt == now || state.sweep.isUndecided() && !wasUndecided {
-		l.recordLossIncident(now)
+		l.recordLossIncident(now, &state.pathLoss)
 	}
 	if samples.gapCount > 0 && samples.lostCount > samples.gapCount {
 		l.recordBurst(now, acked)
@@ -80,8 +80,11 @@ func (l *Link) testSiblings(now time.Duration, suspect *path) {
 	}
 }
 
-func (l *Link) recordLossIncident(now time.Duration) {
-	if l.profile.Backbone {
+// recordLossIncident prolongs an incident only for a verdict at full confidence. Otherwise background
+// loss would sustain it with the wrong verdicts that it allows.
+func (l *Link) recordLossIncident(now time.Duration, cause *pathLoss) {
+	isCertain := cause.verdictAt == now && cause.history.getLossyConfidence() >= verdictConfidence
+	if l.profile.Backbone && (isCertain || now-l.monitor.lossIncidentAt.load() > lossMemory) {
 		l.monitor.lossIncidentAt.store(now)
 	}
 }
@@ -108,7 +111,7 @@ func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ac
 	ack.LossScope, ack.RequestsTest = state.scope, state.requestedAt == now
 	if state.verdictAt == now {
 		received.loss.requestTest(now)
-		l.recordLossIncident(now)
+		l.recordLossIncident(now, state)
 	}
 }
 
