@@ -97,9 +97,9 @@ func (l *Link) startRound(now time.Duration, p *path, actions *Actions) probeRou
 	case state.sweep.isUndecided() || l.isLossy(p) || state.sweep.isPending && p.carriesExpedited(now) && !state.isSuspect():
 		return l.startSweepRound(now, p)
 	case state.isSuspect() && p.carriesExpedited(now):
-		return probeRound{2 * shortRoundSize, priorityContradiction}
+		return probeRound{2 * shortRoundSize, priorityExpedited}
 	case state.isSuspect() || state.contrary.lostCount > 0 && l.hasLossIncident(now):
-		if !p.awaitsRound() {
+		if !p.awaitsRound() { // If this round is clean, it just cancels the excess.
 			return probeRound{min(int(state.contrary.getExcess()/lossThreshold)+idleTrainLength, longRoundSize), priorityContradiction}
 		}
 	case now-state.candidateRoundAt > testRequestLifetime && state.scope == wire.LossOnFewPaths && l.isCandidate(now, p):

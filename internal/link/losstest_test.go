@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,12 +11,24 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// gilbertLoss is a two-state Markov chain over datagrams, or independent loss with a burstLength up to 1.
+type gilbertLoss struct{ percent, burstLength float64 }
+
+func (g gilbertLoss) getProbability(isPreviousLost bool) float64 {
+	switch {
+	case g.burstLength <= 1:
+		return g.percent / 100
+	case isPreviousLost:
+		return 1 - 1/g.burstLength
+	}
+	return g.percent / (100 - g.percent) / g.burstLength
+}
+
 // callLink is both ends of a backbone link with a round trip of 100 ms. A two-way call uses provider
-// 0, whose path from end 0 to end 1 loses datagrams as the emulator does.
+// 0, whose path from end 0 to end 1 loses datagrams.
 type callLink struct {
 	now    time.Duration
 	random *rand.Rand
@@ -24,7 +37,7 @@ type callLink struct {
 	// arrivals holds the trains in flight, by arrival time.
 	arrivals map[time.Duration][]func()
 
-	conditions   underlay.Conditions
+	conditions   gilbertLoss
 	missingCount int
 	firstLossAt  time.Duration
 	probeCount   int
@@ -104,7 +117,7 @@ func (c *callLink) sendTrain(sender int, provider wire.ProviderID, train Probe) 
 
 func (c *callLink) dropDatagrams(reception *Reception) {
 	for range reception.DatagramCount {
-		if 100*c.random.Float64() >= c.conditions.GetLossPercent(c.missingCount > 0) {
+		if c.random.Float64() >= c.conditions.getProbability(c.missingCount > 0) {
 			reception.MissingCount += c.missingCount
 			reception.GapCount += min(c.missingCount, 1)
 			c.missingCount = 0
@@ -117,7 +130,7 @@ func (c *callLink) dropDatagrams(reception *Reception) {
 }
 
 func TestVerdictFollowsTheFirstLoss(t *testing.T) {
-	for _, conditions := range []underlay.Conditions{{LossPercent: 3}, {LossPercent: 4, LossBurst: 2}, {LossPercent: 4, LossBurst: 4}} {
+	for _, conditions := range []gilbertLoss{{percent: 3}, {percent: 4, burstLength: 2}, {percent: 4, burstLength: 4}} {
 		const seedCount = 100
 		lateCount := 0
 		for seed := range uint64(seedCount) {
@@ -129,7 +142,7 @@ func TestVerdictFollowsTheFirstLoss(t *testing.T) {
 			}
 			isClean := func() bool { return !call.isLossy() }
 			assert.Equal(t, 10*time.Second, call.runUntil(10*time.Second, isClean), "%+v, seed %d", conditions, seed)
-			call.conditions = underlay.Conditions{}
+			call.conditions = gilbertLoss{}
 			assert.Less(t, call.runUntil(time.Minute, isClean), 4*time.Second, "%+v, seed %d", conditions, seed)
 		}
 		assert.LessOrEqual(t, lateCount, seedCount/20, "%+v", conditions)
@@ -137,7 +150,7 @@ func TestVerdictFollowsTheFirstLoss(t *testing.T) {
 }
 
 func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
-	for _, conditions := range []underlay.Conditions{{LossPercent: 0.9}, {LossPercent: 0.5, LossBurst: 2}, {LossPercent: 0.9, LossBurst: 4}} {
+	for _, conditions := range []gilbertLoss{{percent: 0.9}, {percent: 0.5, burstLength: 2}, {percent: 0.9, burstLength: 4}} {
 		call := newCallLink(1)
 		call.conditions = conditions
 		assert.Equal(t, 20*time.Minute, call.runUntil(20*time.Minute, call.isLossy), "%+v", conditions)
@@ -147,7 +160,7 @@ func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
 func TestLossTestNeedsSpareCapacity(t *testing.T) {
 	call := newCallLink(1)
 	call.ends[0].SetProbeAdmission(func(time.Duration, wire.ProviderID) bool { return false })
-	call.conditions, call.probeCount = underlay.Conditions{LossPercent: 4}, 0
+	call.conditions, call.probeCount = gilbertLoss{percent: 4}, 0
 	call.runUntil(2*time.Second, call.isLossy)
 	assert.NotZero(t, call.firstLossAt)
 	assert.LessOrEqual(t, call.probeCount, 2*fillCount*int(2*time.Second/fillInterval))
@@ -161,23 +174,26 @@ func TestLossStatistics(t *testing.T) {
 		t.Skip("it takes a minute; run it with -loss-seeds")
 	}
 	for _, loss := range [][2]float64{{0.5, 2}, {0.9, 1}, {0.9, 4}, {2, 1}, {2, 2}, {3, 1}, {3, 2}, {4, 1}, {4, 2}, {4, 4}, {10, 1}, {30, 1}} {
-		var times, timesAfterLoss []time.Duration
-		probeCount := 0
-		for seed := range *lossSeeds {
-			call := newCallLink(1000 + seed)
-			call.conditions = underlay.Conditions{LossPercent: loss[0], LossBurst: loss[1]}
-			times = append(times, call.runUntil(time.Minute, call.isLossy))
-			timesAfterLoss = append(timesAfterLoss, call.now-call.firstLossAt)
-			probeCount += call.probeCount
-		}
-		slices.Sort(times)
-		slices.Sort(timesAfterLoss)
-		getPercentWithin := func(limit time.Duration) float64 {
-			count, _ := slices.BinarySearch(times, limit)
-			return 100 * float64(count) / float64(len(times))
-		}
-		t.Logf("%v%% in bursts of %v: median %v, max %v; within 3 s %.1f%%, 5 s %.1f%%, 1 min %.1f%%; after the first loss %v, p99 %v; %d probes",
-			loss[0], loss[1], times[len(times)/2], slices.Max(times), getPercentWithin(3*time.Second), getPercentWithin(5*time.Second),
-			getPercentWithin(time.Minute), timesAfterLoss[len(times)/2], timesAfterLoss[len(times)*99/100], probeCount/len(times))
+		t.Run(fmt.Sprintf("%v_burst_%v", loss[0], loss[1]), func(t *testing.T) {
+			t.Parallel()
+			var times, timesAfterLoss []time.Duration
+			probeCount := 0
+			for seed := range *lossSeeds {
+				call := newCallLink(1000 + seed)
+				call.conditions = gilbertLoss{percent: loss[0], burstLength: loss[1]}
+				times = append(times, call.runUntil(time.Minute, call.isLossy))
+				timesAfterLoss = append(timesAfterLoss, call.now-call.firstLossAt)
+				probeCount += call.probeCount
+			}
+			slices.Sort(times)
+			slices.Sort(timesAfterLoss)
+			getPercentWithin := func(limit time.Duration) float64 {
+				count, _ := slices.BinarySearch(times, limit)
+				return 100 * float64(count) / float64(len(times))
+			}
+			t.Logf("median %v, max %v; within 3 s %.1f%%, 5 s %.1f%%, 1 min %.1f%%; after the first loss %v, p99 %v; %d probes",
+				times[len(times)/2], slices.Max(times), getPercentWithin(3*time.Second), getPercentWithin(5*time.Second),
+				getPercentWithin(time.Minute), timesAfterLoss[len(times)/2], timesAfterLoss[len(times)*99/100], probeCount/len(times))
+		})
 	}
 }

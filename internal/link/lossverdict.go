@@ -125,6 +125,7 @@ func (l *Link) getIdleThreshold(now time.Duration, state *pathLoss) verdictThres
 	return verdictThreshold{minVerdictGaps, verdictConfidence}
 }
 
+// getOutboundThreshold needs more evidence where a wrong verdict would move calls.
 func (l *Link) getOutboundThreshold(now time.Duration, p *path) verdictThreshold {
 	isUnderTest := func(other *path) bool {
 		state := &other.loss

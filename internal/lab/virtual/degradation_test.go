@@ -79,13 +79,15 @@ func findDegradation(name string) degradation {
 func TestFlowsAvoidADegradationUntilItEnds(t *testing.T) {
 	t.Parallel()
 	for name, settleTime := range map[string]time.Duration{
-		"path_corrupt_4":    3 * time.Second,
-		"path_30":           700 * time.Millisecond,
-		"path_delay_80":     500 * time.Millisecond,
-		"providers_4":       3 * time.Second,
-		"provider_4_sparse": stableTime,
-		"halves_4":          stableTime,
-		"providers_mtu":     2 * time.Second,
+		"path_corrupt_4":     3 * time.Second,
+		"path_30":            700 * time.Millisecond,
+		"path_delay_80":      500 * time.Millisecond,
+		"providers_4":        3 * time.Second,
+		"provider_2":         stableTime,
+		"provider_4_burst_4": stableTime,
+		"provider_4_sparse":  stableTime,
+		"halves_4":           stableTime,
+		"providers_mtu":      2 * time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
