@@ -11,6 +11,8 @@ type Measurement struct {
 	Provider wire.ProviderID
 	// Quality is Down only once the failure cannot be a false alarm, so that one causes no epoch.
 	Quality Quality
+	// IsSuspect means that the peer has fallen silent on the path, and no probe has been answered since.
+	IsSuspect bool
 	// RawDelay is the base delay, the offset between the two clocks included.
 	RawDelay wire.Timestamp
 	// RoundTrip is the base delay plus the delay of the fastest inbound path.
@@ -38,6 +40,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		measurements = append(measurements, Measurement{
 			Provider:        current.provider,
 			Quality:         l.getConfirmedQuality(now, current),
+			IsSuspect:       current.isSilent() && current.liveness.lastProbeAt > current.confirmedAt+time.Microsecond,
 			RawDelay:        current.delay.getBase(),
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),

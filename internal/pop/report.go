@@ -143,6 +143,9 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 		ports[path.Provider].SentBps += sentBps
 		ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
 		state := convertPathState(path.Quality)
+		if state == controlv1.PathState_PATH_STATE_UP && path.IsSuspect {
+			state = controlv1.PathState_PATH_STATE_SUSPECT
+		}
 		if state == controlv1.PathState_PATH_STATE_DOWN {
 			continue
 		}

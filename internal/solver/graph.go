@@ -103,7 +103,7 @@ func newGraph(topology *Topology) *graph {
 		for to := range popCount {
 			pair := from*popCount + to
 			for provider := range g.ProviderCount {
-				pathCost := g.computePathCost(from, to, provider) + g.suspicionCost(to)
+				pathCost := g.computePathCost(from, to, provider) + g.suspicionCost(from, to, provider)
 				g.pathCosts[g.PathIndex(from, to, provider)] = pathCost
 				if pathCost < g.hopCosts[pair] {
 					g.hopCosts[pair], g.bestProviders[pair] = pathCost, uint8(provider)
@@ -137,8 +137,8 @@ func (g *graph) computePathCost(from, to, provider int) cost {
 
 // suspicionCost is part of pathCosts, which steer searches, but not of computeCost, which judges
 // installed routes.
-func (g *graph) suspicionCost(pop int) cost {
-	if g.PoPs[pop].Suspect {
+func (g *graph) suspicionCost(from, to, provider int) cost {
+	if g.PoPs[to].Suspect || g.Path(from, to, provider).Suspect {
 		return degradedCost
 	}
 	return 0
@@ -173,7 +173,7 @@ func (g *graph) computeCost(list *hopList) (total cost) {
 		return infiniteCost
 	}
 	for index := range list.hopCount {
-		total += g.pathCosts[g.PathIndex(list.getHop(index))] - g.suspicionCost(int(list.pops[index+1]))
+		total += g.pathCosts[g.PathIndex(list.getHop(index))] - g.suspicionCost(list.getHop(index))
 	}
 	return total
 }

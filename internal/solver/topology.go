@@ -24,6 +24,8 @@ type Path struct {
 	// DelayMicros is the base delay, without queueing. It is not negative.
 	DelayMicros int32
 	State       PathState
+	// Suspect is like PoP.Suspect.
+	Suspect bool
 	// HasRecovered marks a path that has just come up.
 	HasRecovered bool
 }

@@ -25,7 +25,7 @@ type popState struct {
 	name       string
 	reportedAt time.Time
 	bootID     uint32
-	// lostAt is when a peer last lost all of its paths to this PoP.
+	// lostAt is when the first of the peers that recently lost all paths to this PoP did so.
 	lostAt time.Time
 	ports  [wire.MaxProviders]portState
 	// peers holds the outbound paths, by PoP index.
@@ -48,6 +48,7 @@ type peerState struct {
 	isListed       bool
 	receiverStates pathStateSet
 	status         peerStatus
+	isSuspect      [wire.MaxProviders]bool
 	samples        [wire.MaxProviders]delaySample
 	filters        [wire.MaxProviders]delayFilter
 }

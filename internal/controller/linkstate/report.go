@@ -15,6 +15,7 @@ import (
 var pathStates = map[controlv1.PathState]solver.PathState{
 	controlv1.PathState_PATH_STATE_DEGRADED: solver.PathDegraded,
 	controlv1.PathState_PATH_STATE_UP:       solver.PathUp,
+	controlv1.PathState_PATH_STATE_SUSPECT:  solver.PathUp,
 }
 
 // Update replaces a PoP's measurements, and reports whether the state or capacity of a path or
@@ -47,7 +48,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		if peer.isListed = status.isReachable(); !peer.isListed && d.pops[to].isReporting(receivedAt) {
 			status.states = peer.receiverStates
 		}
-		if peer.status.isReachable() && !status.isReachable() {
+		if peer.status.isReachable() && !status.isReachable() && receivedAt.Sub(d.pops[to].lostAt) > ReportTimeout {
 			d.pops[to].lostAt = receivedAt
 		}
 		for provider, state := range status.states {
@@ -89,6 +90,7 @@ type pathRow struct {
 	peerIndex, provider int
 	peerBootID          uint32
 	state               solver.PathState
+	isSuspect           bool
 	sample              delaySample
 }
 
@@ -100,8 +102,9 @@ func (d *Database) iterateRows(reporter int, columns *controlv1.PathColumns) ite
 			peer := d.findPoP(id)
 			for mask := columns.ProviderMasks[peerRow]; mask != 0; mask, row = mask&(mask-1), row+1 {
 				provider, sample := bits.TrailingZeros32(mask), delaySample{columns.RawDelaysUs[row], columns.RoundTripsUs[row]}
+				state := columns.States[row]
 				if peer >= 0 && peer != reporter && provider < d.declared.ProviderCount &&
-					!yield(pathRow{peer, provider, columns.PeerBootIds[peerRow], pathStates[columns.States[row]], sample}) {
+					!yield(pathRow{peer, provider, columns.PeerBootIds[peerRow], pathStates[state], state == controlv1.PathState_PATH_STATE_SUSPECT, sample}) {
 					return
 				}
 			}
@@ -114,6 +117,7 @@ func (p *peerState) storeSample(receiverBootID uint32, row pathRow) {
 		clear(p.filters[:])
 	}
 	p.bootID, p.hasNewSamples, p.samples[row.provider] = receiverBootID, true, row.sample
+	p.isSuspect[row.provider] = row.isSuspect
 }
 
 // storeSamples returns the path states, by peer index.

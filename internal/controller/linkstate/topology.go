@@ -54,6 +54,7 @@ func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 				path := topology.Path(from, to, provider)
 				if hasPorts := path.CapacityBps > 0 && topology.PoPs[to].Ports[provider].InboundBps > 0; hasPorts {
 					path.State, path.HasRecovered = status.states[provider], hasRecovered
+					path.Suspect = pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless
 					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
 				}
 			}

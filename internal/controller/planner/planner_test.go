@@ -182,3 +182,26 @@ func TestCallsReturnToARecoveredPathForASmallGain(t *testing.T) {
 		}
 	})
 }
+
+func TestSuspectPathKeepsItsCallsButGetsNoNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := plannertest.NewModel(t, solvertest.NewChain(2, 1e8, 1e9))
+		isSuspect := false
+		model.EditReport = func(report *controlv1.Report) bool {
+			if addDemand(report, 2, solvertest.Voice, 1, 1e5); isSuspect {
+				report.Paths.States[0] = controlv1.PathState_PATH_STATE_SUSPECT
+			}
+			return true
+		}
+		assertProvider := func(expected int) {
+			model.Run(3 * time.Second)
+			assert.EqualValues(t, expected, model.Tables[1].Find(2, solvertest.Voice).Routes[0].Segments[1].Provider())
+		}
+		model.ElectLeader("")
+		assertProvider(0)
+		isSuspect = true
+		assertProvider(0)
+		solvertest.SetProviderState(model.Topology, 0, solver.PathDown) // Provider 1 is now the first listed.
+		assertProvider(2)
+	})
+}

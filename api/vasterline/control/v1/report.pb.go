@@ -28,6 +28,8 @@ const (
 	// Delivers, but is in hold-down, lossy, or drops large datagrams. Use only as a last resort.
 	PathState_PATH_STATE_DEGRADED PathState = 1
 	PathState_PATH_STATE_UP       PathState = 2
+	// Up, but the peer has fallen silent on it and a check is under way. Add no route to it.
+	PathState_PATH_STATE_SUSPECT PathState = 3
 )
 
 // Enum value maps for PathState.
@@ -36,11 +38,13 @@ var (
 		0: "PATH_STATE_DOWN",
 		1: "PATH_STATE_DEGRADED",
 		2: "PATH_STATE_UP",
+		3: "PATH_STATE_SUSPECT",
 	}
 	PathState_value = map[string]int32{
 		"PATH_STATE_DOWN":     0,
 		"PATH_STATE_DEGRADED": 1,
 		"PATH_STATE_UP":       2,
+		"PATH_STATE_SUSPECT":  3,
 	}
 )
 
@@ -588,11 +592,12 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\voffered_bps\x18\x03 \x01(\x04R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCount*L\n" +
+	"flow_count\x18\x04 \x01(\rR\tflowCount*d\n" +
 	"\tPathState\x12\x13\n" +
 	"\x0fPATH_STATE_DOWN\x10\x00\x12\x17\n" +
 	"\x13PATH_STATE_DEGRADED\x10\x01\x12\x11\n" +
-	"\rPATH_STATE_UP\x10\x02B?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"\rPATH_STATE_UP\x10\x02\x12\x16\n" +
+	"\x12PATH_STATE_SUSPECT\x10\x03B?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_report_proto_rawDescOnce sync.Once

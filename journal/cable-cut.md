@@ -1,0 +1,31 @@
+# A cable cut at 120 PoPs
+
+At 30 PoPs a cable cut cost calls 1.3 s. At 120, cutting `red-sea` takes down 14,592 paths, and all four paths of 2,464 hops.
+The first run broke the recovery promise. Each row is one run of the first event of `scale-changes`; the lab also became
+cheaper between the first two, so that gain is not all ours.
+
+| Step | Longest gap: voice, 2 packets/s | Last repairing epoch at 99% of PoPs | Routes in doubt until |
+| --- | --- | --- | --- |
+| At first (the run was not valid) | 2.6 s, 4.3 s | 4.8 s | the cable's repair, 7 s later |
+| One reply clears a PoP; routes over a failed link are probed less | 1.8 s, 2.6 s | 3.2 s | 3 s |
+| The controller avoids silent paths, and suspects a PoP once | 1.7 s, 2.2 s | 2.0 s | 3 s |
+
+## Suspicion was built for one dead PoP
+
+When a hop fails, the ingress suspects the PoP behind it, and wants a probe on every idle route through that PoP. The cut made half
+of all PoPs suspect, again with each notice. That was 33,000 probes to send, behind the retries of 15,000 routes that had failed, at 150
+a second per PoP. Meanwhile flows preferred stale routes that nobody had doubted yet to the new epoch's. The controller had the same
+flaw: 57 PoPs were suspect at once, because some peer had always lost them since their last report.
+
+Both now treat suspicion as a fact about a PoP, which one sign of life refutes for the whole episode.
+
+## The controller knew too little, too late
+
+An idle path is declared down 1 to 2 s after the cut: a missed probe, and then two round trips across the world. Until then the
+solver moved traffic from one dead path to another. The missed probe alone is known after 0.6 s, but 1% loss causes one ten times a second
+at every PoP, so it must move nothing and cause no report. It is now a flag in reports that are sent anyway, and it only keeps *new* routes off the path.
+
+Not built: shared-risk groups declared by the operator, which would let backups avoid the cable and bring the gap down to
+one notice. Providers do not say which cables they use.
+
+Virtual time was no help here: 14 s of 80 PoPs took 205 s, four times as long as the real lab needs for 120.
