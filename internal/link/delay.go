@@ -13,12 +13,9 @@ const (
 	// delayStep is the rise in delay that makes traffic leave a path without the controller. One
 	// within maxJitter must last for smallStepDuration, or it may be the onset of jitter.
 	delayStep         = 25 * time.Millisecond
-	smallStepDuration = 150 * time.Millisecond
+	smallStepDuration = 300 * time.Millisecond
 	// stepMemory lets the base delay follow a step, and the controller act on it.
 	stepMemory = 2 * time.Second
-	// A rise that ends within maxSpikeLength samples is a spike, and is remembered for spikeMemory.
-	maxSpikeLength = 10
-	spikeMemory    = 5 * time.Second
 )
 
 // delayEstimator tracks an outbound path's delay. A raw delay is the receive time on the peer's
@@ -30,10 +27,10 @@ type delayEstimator struct {
 	// Until stepEnd the delay is more than delayStep above baseBeforeStep.
 	baseBeforeStep wire.Timestamp
 	stepEnd        time.Duration
-	// riseLength counts consecutive late samples. spikeLength is that of the longest recent spike.
-	riseLength, spikeLength    int
-	riseStartedAt, lastSpikeAt time.Duration
-	// roundTrip is smoothed as in RFC 6298, and so is jitter, the delay above the base.
+	// riseStartedAt is the time of the first of consecutive samples above riseThreshold, or 0.
+	riseStartedAt, riseThreshold time.Duration
+	lastRawDelay                 wire.Timestamp
+	// roundTrip is smoothed as in RFC 6298, and jitter as in RFC 3550.
 	roundTrip, jitter time.Duration
 }
 
@@ -67,7 +64,7 @@ func (l *Link) addDelaySample(now time.Duration, acked *path, arrival wire.Provi
 // addSample takes in slack how much of a rise the lateness of the two nodes can explain.
 func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, roundTrip, slack time.Duration) {
 	if e.windowEnd == 0 {
-		e.roundTrip = roundTrip
+		e.roundTrip, e.lastRawDelay = roundTrip, rawDelay
 	}
 	e.roundTrip += (roundTrip - e.roundTrip) / 8
 
@@ -80,29 +77,27 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 		e.currentMinimum = MinRawDelay(e.currentMinimum, rawDelay)
 	}
 
-	e.jitter += (min(rawDelay.Sub(e.getBase()), maxJitter) - e.jitter) / 8
+	e.detectStep(now, rawDelay, slack)
+	e.jitter += (min(rawDelay.Sub(e.lastRawDelay).Abs(), delayStep) - e.jitter) / 16
+	e.lastRawDelay = rawDelay
+}
 
+func (e *delayEstimator) detectStep(now time.Duration, rawDelay wire.Timestamp, slack time.Duration) {
 	if now >= e.stepEnd {
 		e.baseBeforeStep = e.getBase()
 	}
-	if rise := rawDelay.Sub(e.getBase()) - slack; rise > delayStep {
-		if e.riseLength++; e.riseLength == 1 {
-			e.riseStartedAt = now
-		}
-		// One late datagram is not a step, nor is a rise that jitter has recently come close to.
-		if e.riseLength >= max(2, 3*e.spikeLength-1) && (rise > maxJitter || now-e.riseStartedAt >= smallStepDuration) {
-			e.stepEnd = now + stepMemory
-		}
-		return
+	if e.riseStartedAt == 0 {
+		e.riseThreshold = max(delayStep, e.getJitterBound())
 	}
-	if rawDelay.Sub(e.baseBeforeStep) <= delayStep {
-		e.stepEnd = 0
-		if 0 < e.riseLength && e.riseLength <= maxSpikeLength {
-			e.spikeLength, e.lastSpikeAt = max(e.spikeLength, e.riseLength), now
+	switch rise := rawDelay.Sub(e.getBase()) - slack; {
+	case rise <= e.riseThreshold:
+		if e.riseStartedAt = 0; rawDelay.Sub(e.baseBeforeStep) <= delayStep {
+			e.stepEnd = 0
 		}
-	}
-	if e.riseLength = 0; now-e.lastSpikeAt > spikeMemory {
-		e.spikeLength = 0
+	case e.riseStartedAt == 0:
+		e.riseStartedAt = now // One late datagram is not a step.
+	case rise > maxJitter || now-e.riseStartedAt >= smallStepDuration:
+		e.stepEnd = now + stepMemory
 	}
 }
 
@@ -111,4 +106,4 @@ func (e *delayEstimator) getBase() wire.Timestamp {
 }
 
 // getJitterBound returns how long after its base delay a datagram may still arrive.
-func (e *delayEstimator) getJitterBound() time.Duration { return Tick/2 + 3*e.jitter }
+func (e *delayEstimator) getJitterBound() time.Duration { return Tick/2 + 4*e.jitter }

@@ -90,7 +90,8 @@ type path struct {
 	confirmedAt              time.Duration
 	sentBytes, receivedBytes uint64
 
-	nextProbeAt time.Duration
+	// nextTurnAt is 0 unless another path takes this one's turn in the schedule.
+	nextProbeAt, nextTurnAt time.Duration
 	// lastFastRequestAt is when a probe or packet last asked for wire.AckFast.
 	lastFastRequestAt time.Duration
 	// fastRequestCount counts such requests since lastFillAt.

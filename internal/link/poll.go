@@ -147,6 +147,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	if interval == 0 {
 		return
 	}
+	l.replaceFailedTurn(now, current, actions)
 	if !current.liveness.isAlive {
 		interval = min(interval, downProbeInterval)
 	}
@@ -173,6 +174,22 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	} else if current == l.paths[0] && l.selection.Quality() == Down {
 		actions.Relayed.DatagramCount = 1
 	}
+}
+
+// replaceFailedTurn probes an edge's selected path in the turn of one that does not deliver, or
+// the edge would hear nothing from its PoP for several turns.
+func (l *Link) replaceFailedTurn(now time.Duration, current *path, actions *Actions) {
+	if l.profile.Backbone || l.delivers(current) {
+		current.nextTurnAt = 0
+		return
+	}
+	if current.nextTurnAt != 0 && now >= current.nextTurnAt {
+		if selected := l.findAlternative(current); l.delivers(selected) {
+			l.requestAck(now, selected, wire.AckImmediate, actions)
+		}
+	}
+	current.nextTurnAt = l.getNextSlot(now, current, l.profile.ProbeInterval)
+	actions.pollBy(current.nextTurnAt)
 }
 
 func (l *Link) planHeartbeat(now time.Duration, current *path, actions *Actions) {
