@@ -83,7 +83,7 @@ func (s *Socket) parseControl(control []byte, message *Message) {
 		case [2]int32{unix.SOL_UDP, unix.UDP_GRO}:
 			message.SegmentSize = int(*castBytes[int32](value))
 		case [2]int32{unix.SOL_IP, unix.IP_PKTINFO}:
-			message.Local = netip.AddrFrom4(castBytes[unix.Inet4Pktinfo](value).Addr)
+			message.Local = netip.AddrFrom4(castBytes[unix.Inet4Pktinfo](value).Spec_dst)
 		case [2]int32{unix.SOL_IPV6, unix.IPV6_PKTINFO}:
 			message.Local = netip.AddrFrom16(castBytes[unix.Inet6Pktinfo](value).Addr).Unmap()
 		}

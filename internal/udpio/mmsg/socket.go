@@ -52,7 +52,7 @@ type Options struct {
 type Socket struct {
 	descriptor
 	address       netip.AddrPort
-	canSegment    atomic.Bool
+	canSegment    bool
 	overflowCount atomic.Uint64
 }
 
@@ -146,7 +146,7 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 		}
 	}
 	// A kernel with GRO (5.0) also has GSO (4.18).
-	s.canSegment.Store(options.Offload && s.setOption(unix.SOL_UDP, unix.UDP_GRO, 1) == nil)
+	s.canSegment = options.Offload && s.setOption(unix.SOL_UDP, unix.UDP_GRO, 1) == nil
 	return errors.Join(errs...)
 }
 

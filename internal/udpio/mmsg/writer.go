@@ -23,7 +23,7 @@ type Writer struct {
 // Add queues message. Its Data must stay unchanged until Flush. Only consecutive messages of one
 // socket share a system call.
 func (w *Writer) Add(socket *Socket, message *Message) {
-	if !message.isTrain() || socket.canSegment.Load() {
+	if !message.isTrain() || socket.canSegment {
 		w.enqueue(socket, message)
 		return
 	}
@@ -79,10 +79,7 @@ func (w *Writer) sendQueued() {
 		switch {
 		case errno == 0:
 		case w.messages[index].isTrain() && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
-			// EIO means that the device has no checksum offload. The others depend on the path's MTU.
-			if errno == unix.EIO {
-				w.socket.canSegment.Store(false)
-			}
+			// The cause may be the MTU, the device or the IPsec policy of this one route.
 			w.sendUnsegmented(index)
 		default:
 			w.failedCount++
