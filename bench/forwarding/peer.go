@@ -74,15 +74,17 @@ func (p *peer) queuePacket(sent *flow, size int) {
 	encoded := sent.stamp.Encode(p.shard.packetBuffer[:])
 	hop := mesh.Hop{Peer: p.tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
 	value := p.BeginRecord(hop, wire.RecordRouted, len(encoded)+wire.DestinationSize+size+wire.TagSize)
-	header, payload := value[:copy(value, encoded)], value[len(encoded):]
+	header, payload := wire.RouteHeader(value[:copy(value, encoded)]), value[len(encoded):]
 	binary.BigEndian.PutUint32(payload, uint32(getTenant(sent.destination)))
 	binary.BigEndian.PutUint32(payload[4:], uint32(sent.destination))
 	sent.writePacket(payload[wire.DestinationSize:][:size], trialID, sendTime)
 	// A transit PoP never reads the payload, so only one for the egress is sealed.
 	if keys := p.tested.CurrentSession(); sent.sinkIndex >= neighborCount {
-		keys.SealPayload(keys.NewPayloadID(p.Lane(hop.IsExpedited)), header, payload)
+		header.SetPayloadID(keys.NewPayloadID(p.Lane(hop.IsExpedited)))
+		p.EndSealedRecord(keys)
+	} else {
+		p.EndRecord()
 	}
-	p.EndRecord()
 }
 
 // HandleRecord implements mesh.Handler.
@@ -116,7 +118,7 @@ func (p *peer) openPayload(header wire.RouteHeader, payload []byte) (plaintext [
 	if keys == nil {
 		return nil, false
 	}
-	plaintext, err := keys.OpenPayload(header, payload)
+	plaintext, err := p.OpenPayload(keys, header, payload)
 	return plaintext, err == nil
 }
 
@@ -130,7 +132,8 @@ func (p *peer) answerProbe(request wire.RouteHeader, message []byte) {
 	header := stamp.Encode(p.shard.packetBuffer[:])
 	value := wire.AppendMessage(header, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, Reachability: wire.Reachable})
 	value = value[:len(value)+wire.TagSize]
-	keys.SealPayload(keys.NewPayloadID(p.Lane(true)), header, value[len(header):])
+	header.SetPayloadID(keys.NewPayloadID(p.Lane(true)))
+	keys.SealPayload(header, value[len(header):], new(session.Scratch))
 	p.SendControl(p.tested, wire.RecordRouted, value)
 }
 

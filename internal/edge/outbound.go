@@ -20,28 +20,48 @@ const maxHintedFlows = 1 << 16
 // sender moves packets from one TUN queue to the active PoP.
 type sender struct {
 	*mesh.Worker
-	node  *Node
-	queue tun.Queue
-	flow  ippacket.Flow
+	node    *Node
+	queue   tun.Queue
+	flow    ippacket.Flow
+	batches [mesh.MaxRunners][][]byte
 }
 
 func (s *sender) run() error {
-	for {
-		packets, err := s.queue.ReadPackets()
-		if errors.Is(err, os.ErrClosed) {
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("read TUN queue: %w", err)
-		}
-		s.node.treatments.mutex.RLock()
-		for _, packet := range packets {
-			s.node.mesh.Drops.Add(s.sendPacket(packet), 1)
-		}
-		s.node.treatments.mutex.RUnlock()
-		s.Flush()
-		s.node.sentCount.Add(uint64(len(packets)))
+	if err := s.RunSource(s); !errors.Is(err, os.ErrClosed) {
+		return fmt.Errorf("read TUN queue: %w", err)
 	}
+	return nil
+}
+
+// ReadBatch implements mesh.Source.
+func (s *sender) ReadBatch(bufferIndex int, mayWait bool) (_ mesh.BatchKind, err error) {
+	hasSegments := false
+	if reader, ok := s.queue.(tun.BatchReader); ok {
+		s.batches[bufferIndex], hasSegments, err = reader.ReadBatch(bufferIndex, mayWait)
+	} else {
+		s.batches[bufferIndex], err = s.queue.ReadPackets()
+	}
+	switch {
+	case len(s.batches[bufferIndex]) == 0:
+		return mesh.BatchEmpty, err
+	case hasSegments:
+		return mesh.BatchLong, err
+	}
+	return mesh.BatchOrdinary, err
+}
+
+// PrepareBatch implements mesh.Source.
+func (*sender) PrepareBatch(int) {}
+
+// HandleBatch implements mesh.Source.
+func (s *sender) HandleBatch(bufferIndex int) {
+	s.node.treatments.mutex.RLock()
+	for _, packet := range s.batches[bufferIndex] {
+		s.node.mesh.Drops.Add(s.sendPacket(packet), 1)
+	}
+	s.node.treatments.mutex.RUnlock()
+	s.Flush()
+	s.node.sentCount.Add(uint64(len(s.batches[bufferIndex])))
 }
 
 func (s *sender) sendPacket(packet []byte) drop.Reason {

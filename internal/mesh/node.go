@@ -14,6 +14,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ import (
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Options configures a Node.
@@ -37,6 +39,9 @@ type Options struct {
 	AdmitPeer func(session.PublicKey) *Peer
 	// HandleForeignDatagram, if set, takes the datagrams of other protocols. It runs on a worker.
 	HandleForeignDatagram func(datagram []byte, source Address) drop.Reason
+	// FindPayloadKeys, if set, returns the session that opens a payload for this node, or nil. It lets
+	// runners decrypt in parallel, so any goroutine may call it.
+	FindPayloadKeys func(wire.RouteHeader) *session.Session
 	// Environment is nil outside tests.
 	Environment Environment
 }
@@ -64,6 +69,9 @@ type Node struct {
 	polledPortVersion atomic.Uint64
 	createdPeerCount  atomic.Uint32
 	rekeyCount        atomic.Uint64
+	// busyCount counts the runners that are not waiting for input.
+	busyCount atomic.Int32
+	coreCount int
 
 	peersMutex sync.Mutex
 	peers      map[session.PublicKey]*Peer
@@ -80,6 +88,7 @@ func NewNode(options Options) *Node {
 		publicKey:   session.PublicKey(options.PrivateKey.PublicKey().Bytes()),
 		random:      random,
 		bootID:      random.Uint32(),
+		coreCount:   runtime.GOMAXPROCS(0),
 		startTime:   time.Now(),
 		clockOrigin: time.Hour + time.Duration(random.Uint32())*time.Microsecond,
 		sessions:    newSessionTable(),

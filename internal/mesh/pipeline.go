@@ -1,201 +1,245 @@
 package mesh
 
 import (
-	"slices"
+	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
-	"vasterline.dev/vasterline/internal/wire"
 )
 
-// One flow stays on one worker, so that core's cipher speed would limit it. For a batch of long
-// trains, the worker therefore receives and sends on two more goroutines. For any other batch their
-// wake-ups would cost more than they save (journal/forwarding-designs.md).
+// One flow stays on one worker, so one core would limit it. When long trains keep it busy, the
+// worker therefore runs on several goroutines. Each takes a batch through all steps, which keeps it
+// in that core's cache. They read, handle and send in the order of the batches, and verify and seal
+// in parallel (journal/forwarding-designs.md).
 const (
-	minPipelinedSize      = 96 << 10
-	minPipelinedTrainSize = 24 << 10
-	// A worker waits for its sendStage when that has this many trains to send.
-	maxQueuedTrains = 12
+	// MaxRunners is the most goroutines of one worker.
+	MaxRunners = 3
+	// A worker gets another runner for each loadPerRunner of every loadInterval that it spends on long
+	// batches. Runners poll instead of waiting, because a wake-up takes as long as a batch.
+	loadInterval  = 4 * time.Millisecond
+	loadPerRunner = loadInterval / 2
+	// maxSpinCount outlasts one step of a batch, which is shorter than parking and waking a thread.
+	maxSpinCount = 1 << 19
 )
 
-// stage runs one function at a time beside its worker.
-type stage struct {
-	sync.WaitGroup
-	// run calls Done. It is bound once, so that starting it does not allocate.
-	run func()
+// BatchKind describes the result of a read.
+type BatchKind uint8
+
+// Batch kinds.
+const (
+	BatchEmpty BatchKind = iota
+	BatchOrdinary
+	// BatchLong has so many bytes per system call that the ciphers are much of its cost.
+	BatchLong
+)
+
+// Source is the input of a worker. It has one set of buffers for each index below MaxRunners.
+type Source interface {
+	// ReadBatch is called for one batch at a time.
+	ReadBatch(bufferIndex int, mayWait bool) (BatchKind, error)
+	// PrepareBatch does work of HandleBatch in advance. Calls are concurrent, and may be omitted.
+	PrepareBatch(bufferIndex int)
+	// HandleBatch is called for one batch at a time, in order. Only it may use the worker.
+	HandleBatch(bufferIndex int)
 }
 
-func (s *stage) start() {
-	s.Add(1)
-	go s.run()
-	// An idle P sleeps before it steals the newest goroutine of a busy one, so s.run must not be that.
+// sequencer is a lock that is granted in the order of the callers' tickets, starting with 0.
+type sequencer struct {
+	current     atomic.Uint64
+	parkedCount atomic.Int32
+	mutex       sync.Mutex
+	advanced    sync.Cond
+}
+
+// lock adds the time that it waits to waitTime.
+func (s *sequencer) lock(ticket uint64, waitTime *time.Duration) {
+	if s.current.Load() == ticket {
+		return
+	}
+	defer func(start time.Time) { *waitTime += time.Since(start) }(time.Now())
+	for range maxSpinCount {
+		if s.current.Load() == ticket {
+			return
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.parkedCount.Add(1)
+	for s.current.Load() != ticket {
+		s.advanced.Wait()
+	}
+	s.parkedCount.Add(-1)
+}
+
+func (s *sequencer) unlock() {
+	if s.current.Add(1); s.parkedCount.Load() > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.advanced.Broadcast()
+	}
+}
+
+// pipeline orders the runners of one worker.
+type pipeline struct {
+	source                     Source
+	reading, handling, sending sequencer
+	readCount                  atomic.Uint64
+	// batchCount is guarded by reading.
+	batchCount uint64
+	// workTime has been spent on long batches since intervalStart, and load is its moving average per
+	// loadInterval. They are guarded by sending.
+	workTime, intervalStart, load time.Duration
+	// maxRunnerIndex follows from load.
+	maxRunnerIndex atomic.Int32
+	runners        [MaxRunners]*runner
+	// activeRunners is a bitmap by index. Runner 0 is the goroutine of RunSource.
+	activeRunners atomic.Uint32
+	group         sync.WaitGroup
+}
+
+// runner holds the buffers of one goroutine of a worker.
+type runner struct {
+	index int
+	// run is bound once, so that starting the runner does not allocate.
+	run func()
+	// trains are those of the runner's batch that are not expedited, and messages their sealed form.
+	trains   []finishedTrain
+	messages []udpio.Message
+	unsealed []recordLocation
+	scratch  session.Scratch
+}
+
+func (r *runner) addTrain(finished finishedTrain) {
+	start := len(r.unsealed)
+	r.unsealed = append(r.unsealed, finished.unsealed...)
+	clear(finished.unsealed)
+	finished.unsealed = r.unsealed[start:]
+	r.trains = append(r.trains, finished)
+}
+
+// RunSource processes the batches of source until a read fails.
+func (w *Worker) RunSource(source Source) error {
+	p := &w.pipeline
+	for _, step := range [...]*sequencer{&p.reading, &p.handling, &p.sending} {
+		step.advanced.L = &step.mutex
+	}
+	p.source, p.runners[0] = source, &runner{}
+	p.activeRunners.Store(1)
+	w.node.busyCount.Add(1)
+	defer p.group.Wait()
+	// A read beside other runners may have consumed a Wake, so the next one does not wait.
+	for wasAlone := false; ; {
+		w.startRunner()
+		isAlone := p.activeRunners.Load() == 1
+		if err := w.runBatch(p.runners[0], isAlone, isAlone && wasAlone); err != nil {
+			return err
+		}
+		wasAlone = isAlone
+	}
+}
+
+func (w *Worker) runBatch(r *runner, isAlone, mayWait bool) error {
+	p := &w.pipeline
+	var startedAt, waitTime time.Duration
+	p.reading.lock(p.readCount.Add(1)-1, &waitTime)
+	kind, err := w.readBatch(r, mayWait)
+	ticket := p.batchCount
+	// An empty batch only runs timers, which any other batch in the pipeline does too.
+	if err != nil || kind == BatchEmpty && (r.index > 0 || p.sending.current.Load() != ticket) {
+		p.reading.unlock()
+		return err
+	}
+	p.batchCount++
+	p.reading.unlock()
+
+	if kind == BatchLong {
+		startedAt, waitTime = w.node.Now(), 0
+	}
+	if !isAlone {
+		p.source.PrepareBatch(r.index)
+	}
+	p.handling.lock(ticket, &waitTime)
+	// The pool returns its newest buffer first, so the runner gets those in its own cache back.
+	for _, sent := range r.messages {
+		w.trains.pool.addFreeBuffer(sent.Data)
+	}
+	if w.runner = nil; !isAlone {
+		w.runner = r
+	}
+	p.source.HandleBatch(r.index)
+	p.handling.unlock()
+
+	r.messages = r.messages[:0]
+	for _, finished := range r.trains {
+		r.messages = append(r.messages, finished.seal(&r.scratch))
+	}
+	clear(r.trains)
+	r.trains, r.unsealed = r.trains[:0], r.unsealed[:0]
+	p.sending.lock(ticket, &waitTime)
+	if len(r.messages) > 0 {
+		w.node.Drops.Add(drop.SendFailed, w.conn.Send(r.messages))
+	}
+	if kind == BatchLong {
+		p.workTime += w.node.Now() - startedAt - waitTime
+	}
+	if kind == BatchLong || p.maxRunnerIndex.Load() > 0 {
+		p.updateLoad(w.node.Now())
+	}
+	p.sending.unlock()
+	return nil
+}
+
+func (p *pipeline) updateLoad(now time.Duration) {
+	const smoothingTime = 4 * loadInterval
+	if elapsed := now - p.intervalStart; elapsed >= loadInterval {
+		p.load += (p.workTime*loadInterval/elapsed - p.load) * min(elapsed, smoothingTime) / smoothingTime
+		p.workTime, p.intervalStart = 0, now
+		p.maxRunnerIndex.Store(int32(min(p.load/loadPerRunner, MaxRunners-1)))
+	}
+}
+
+func (w *Worker) readBatch(r *runner, mayWait bool) (BatchKind, error) {
+	if mayWait {
+		w.node.busyCount.Add(-1)
+		defer w.node.busyCount.Add(1)
+	}
+	return w.pipeline.source.ReadBatch(r.index, mayWait)
+}
+
+// startRunner adds a runner if the load needs one and a core is idle.
+func (w *Worker) startRunner() {
+	p := &w.pipeline
+	index := bits.TrailingZeros32(^p.activeRunners.Load())
+	if index > int(p.maxRunnerIndex.Load()) || w.node.countIdleCores() <= 0 {
+		return
+	}
+	p.activeRunners.Or(1 << index)
+	if p.runners[index] == nil {
+		added := &runner{index: index}
+		added.run = func() { w.runWhileLoaded(added) }
+		p.runners[index] = added
+	}
+	w.node.busyCount.Add(1)
+	p.group.Add(1)
+	go p.runners[index].run()
+	// An idle P sleeps before it steals the newest goroutine of a busy one, so the runner must not be that.
 	go func() {}()
 }
 
-// receiveStage reads and verifies the next batch while the worker processes the current one.
-type receiveStage struct {
-	stage
-	messages      []udpio.Message
-	verifications []verification
-	receivedAt    time.Duration
-	err           error
-}
-
-// verification says that the first size bytes of a message are authentic and decrypted. Only the
-// worker updates the replay window, so that it sees the counters in order of arrival.
-type verification struct {
-	session *peerSession
-	size    int
-}
-
-func hasLongTrains(messages []udpio.Message) bool {
-	totalSize := 0
-	for index := range messages {
-		if size := len(messages[index].Data); size >= minPipelinedTrainSize {
-			totalSize += size
-		}
-	}
-	return totalSize >= minPipelinedSize
-}
-
-// processLongTrains returns the first batch that is not worth pipelining, unprocessed.
-func (w *Worker) processLongTrains(messages []udpio.Message) ([]udpio.Message, error) {
-	receiver := &w.receiver
-	for hasLongTrains(messages) {
-		retainer, ok := w.conn.(udpio.BatchRetainer)
-		if !ok {
+// runWhileLoaded ends at an error, which runner 0 then gets too.
+func (w *Worker) runWhileLoaded(r *runner) {
+	for r.index <= int(w.pipeline.maxRunnerIndex.Load()) && w.node.countIdleCores() >= 0 {
+		if w.runBatch(r, false, false) != nil {
 			break
 		}
-		retainer.RetainBatch()
-		receiver.start()
-		w.ProcessBatch(messages)
-		receiver.Wait()
-		messages, w.verifications, receiver.verifications = receiver.messages, receiver.verifications, w.verifications
-		waitTime := w.node.Now() - receiver.receivedAt
-		for index := range messages {
-			messages[index].Age += waitTime
-		}
 	}
-	return messages, receiver.err
+	w.node.busyCount.Add(-1)
+	w.pipeline.activeRunners.And(^uint32(1 << r.index))
+	w.pipeline.group.Done()
 }
 
-func (w *Worker) receiveMessages(messages []udpio.Message) {
-	for index := range messages {
-		var verified verification
-		if len(w.verifications) > 0 {
-			verified = w.verifications[index]
-		}
-		w.receiveMessage(&messages[index], verified)
-	}
-	clear(w.verifications)
-	w.verifications = w.verifications[:0]
-}
-
-func (w *Worker) bindStages() {
-	var nonce session.Nonce
-	receiver := &w.receiver
-	receiver.run = func() {
-		defer receiver.Done()
-		receiver.receivedAt = w.node.Now()
-		receiver.messages, receiver.err = w.conn.Receive(0)
-		for index := range receiver.messages {
-			receiver.verifications = append(receiver.verifications, w.node.verifyMessage(&receiver.messages[index], &nonce))
-		}
-	}
-	w.sender.run = w.sendQueuedTrains
-}
-
-// verifyMessage stops at the first datagram that is not authentic or belongs to another session.
-func (n *Node) verifyMessage(message *udpio.Message, nonce *session.Nonce) (result verification) {
-	for datagram := range slices.Chunk(message.Data, message.SegmentSize) {
-		header, _, ok := wire.ParseHeader(datagram)
-		if ok && result.size == 0 {
-			result.session = lookUp(&n.sessions, n.sessions.byIndex, header.Session)
-		}
-		keys := result.session
-		if !ok || keys == nil || header.Session != keys.Local.Index || !keys.VerifyDatagram(header, keys.peer.role.getProtection(), datagram, nonce) {
-			break
-		}
-		result.size += len(datagram)
-	}
-	return result
-}
-
-// sendStage seals and sends trains that are not expedited. While it runs, it owns their buffers and
-// the datagram keys of the worker's lane for them.
-type sendStage struct {
-	stage
-	mutex sync.Mutex
-	// The stage runs while there are more trains than sentCount.
-	trains    []finishedTrain
-	sentCount int
-	// The stage's own buffers.
-	batch    []finishedTrain
-	messages []udpio.Message
-}
-
-func (s *sendStage) enqueueTrain(finished finishedTrain) {
-	s.mutex.Lock()
-	isIdle := s.sentCount == len(s.trains)
-	s.trains = append(s.trains, finished)
-	s.mutex.Unlock()
-	if isIdle {
-		s.start()
-	}
-}
-
-// takeBatch counts sentCount more trains as sent, and reports whether others are waiting.
-func (s *sendStage) takeBatch(sentCount int) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sentCount += sentCount
-	s.batch = append(s.batch[:0], s.trains[s.sentCount:]...)
-	return len(s.batch) > 0
-}
-
-func (w *Worker) sendQueuedTrains() {
-	sender := &w.sender
-	defer sender.Done()
-	for sentCount := 0; sender.takeBatch(sentCount); sentCount = len(sender.batch) {
-		sender.messages = sender.messages[:0]
-		for index := range sender.batch {
-			sender.messages = append(sender.messages, sender.batch[index].seal())
-		}
-		w.node.Drops.Add(drop.SendFailed, w.conn.Send(sender.messages))
-	}
-}
-
-// releaseSentTrains returns how many trains the sendStage has yet to send.
-func (w *Worker) releaseSentTrains() (queuedCount int) {
-	sender := &w.sender
-	sender.mutex.Lock()
-	defer sender.mutex.Unlock()
-	for index := range sender.sentCount {
-		w.trains.pool.releaseBuffer(sender.trains[index].message.Data)
-	}
-	sender.trains, sender.sentCount = slices.Delete(sender.trains, 0, sender.sentCount), 0
-	return len(sender.trains)
-}
-
-func (w *Worker) waitForSender() {
-	w.sender.Wait()
-	w.releaseSentTrains()
-}
-
-// shouldUseSender is true for any trains while the sendStage runs, which keeps their lane in order.
-func (w *Worker) shouldUseSender(trains []*train) bool {
-	if queuedCount := w.releaseSentTrains(); queuedCount > 0 {
-		if queuedCount >= maxQueuedTrains {
-			w.waitForSender()
-		}
-		return true
-	}
-	totalSize := 0
-	for _, next := range trains {
-		totalSize += len(next.buffer)
-	}
-	return totalSize >= max(minPipelinedSize, len(trains)*minPipelinedTrainSize)
-}
+func (n *Node) countIdleCores() int { return n.coreCount - int(n.busyCount.Load()) }

@@ -77,7 +77,7 @@ func (w *Worker) pollPeer(peer *Peer) {
 		relayed := &w.relayedTrain
 		relayed.reset(Hop{Peer: peer})
 		w.writeProbe(relayed, w.actions.Relayed, &result.acks)
-		relayed.finish(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)}).seal()
+		relayed.finish(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)}).seal(&w.decoder.scratch)
 		w.backbone.RelayDatagram(peer, relayed.buffer)
 	}
 	if result.initiation != nil && peer.role == RoleNeighbor && peer.Selection().Quality() == link.Down {

@@ -18,34 +18,17 @@ const maxMessageAge = time.Second
 // receiveRun is the state of consecutive datagrams of one lane, which are accounted together.
 type receiveRun struct {
 	session *peerSession
-	// verifiedSession is set if the receiveStage has verified the current datagram with it.
-	verifiedSession *peerSession
 	// source is the zero Address for a datagram that came through other PoPs.
 	source         Address
 	arrivedAt      time.Duration
 	reception      link.Reception
 	acks           ackSet
 	ackedProviders link.ProviderSet
-	// head is the RecordHead that ended the previous datagram, still in the receive buffer.
-	head []byte
 }
 
 func (r *receiveRun) isRelayed() bool { return !r.source.Remote.IsValid() }
 
-func (r *receiveRun) continuesWith(header wire.Header) bool {
-	last := r.reception.Header
-	return r.reception.DatagramCount > 0 && header.Counter == last.Counter+1 &&
-		header.Session == last.Session && header.Provider == last.Provider && header.Lane == last.Lane
-}
-
-func (r *receiveRun) openDatagram(header wire.Header, datagram []byte) (missingCount int, err error) {
-	if r.verifiedSession == r.session {
-		return r.session.AcceptDatagram(header)
-	}
-	return r.session.OpenDatagram(header, r.session.peer.role.getProtection(), datagram)
-}
-
-// ConvertOpenError returns the drop reason for an error of a session's Open methods.
+// ConvertOpenError returns the drop reason for an error of OpenPayload.
 func ConvertOpenError(err error) drop.Reason {
 	if errors.Is(err, session.ErrReplayed) {
 		return drop.Replayed
@@ -55,34 +38,56 @@ func ConvertOpenError(err error) drop.Reason {
 
 // ReceiveRelayed processes a datagram that a neighbor has sent through other PoPs.
 func (w *Worker) ReceiveRelayed(datagram []byte) {
-	w.receiveMessage(&udpio.Message{Data: datagram, SegmentSize: len(datagram)}, verification{})
+	messages := []udpio.Message{{Data: datagram, SegmentSize: len(datagram)}}
+	start := len(w.decoder.datagrams)
+	w.decoder.decodeMessages(w.node, messages)
+	w.receiveMessages(messages, w.decoder.datagrams[start:], w.now)
+	w.decoder.truncateDatagrams(start)
 }
 
-func (w *Worker) receiveMessage(message *udpio.Message, verified verification) {
-	if len(message.Data) == 0 {
-		w.node.Drops.Add(drop.Malformed, 1)
-		return
+// OpenPayload returns the plaintext of the record that is being handled, decrypted in place.
+func (w *Worker) OpenPayload(keys *session.Session, header wire.RouteHeader, payload []byte) ([]byte, error) {
+	if keys != w.payloadKeys && !keys.VerifyPayload(header, payload, &w.decoder.scratch) {
+		return nil, session.ErrForged
 	}
-	if message.Age > maxMessageAge {
-		w.node.Drops.Add(drop.ReceiveOverflow, 1)
-		w.node.Monitor.RecordOverflow(w.now)
-		return
+	if err := keys.AcceptPayload(header.PayloadID()); err != nil {
+		return nil, err
 	}
-	run := receiveRun{source: Address{message.Remote, message.AddressIndex}, arrivedAt: w.now - message.Age}
-	for offset := 0; offset < len(message.Data); offset += message.SegmentSize {
-		datagram := message.Data[offset:min(offset+message.SegmentSize, len(message.Data))]
-		if run.verifiedSession = nil; offset < verified.size {
-			run.verifiedSession = verified.session
+	return payload[:len(payload)-wire.TagSize], nil
+}
+
+// receiveMessages takes the result of decodeMessages. The messages' ages are as of receivedAt.
+func (w *Worker) receiveMessages(messages []udpio.Message, datagrams []decodedDatagram, receivedAt time.Duration) {
+	var run receiveRun
+	for index := range messages {
+		switch message := &messages[index]; {
+		case len(message.Data) == 0:
+			w.node.Drops.Add(drop.Malformed, 1)
+		case message.Age > maxMessageAge:
+			w.node.Drops.Add(drop.ReceiveOverflow, 1)
+			w.node.Monitor.RecordOverflow(w.now)
+		default:
+			run.source, run.arrivedAt = Address{message.Remote, message.AddressIndex}, receivedAt-message.Age
+			for datagram := range slices.Chunk(message.Data, message.SegmentSize) {
+				w.node.Drops.Add(w.receiveDatagram(&run, datagram, &datagrams[0]), 1)
+				datagrams = datagrams[1:]
+			}
+			w.finishRun(&run)
 		}
-		w.node.Drops.Add(w.receiveDatagram(&run, datagram), 1)
 	}
-	w.finishRun(&run)
 }
 
-func (w *Worker) receiveDatagram(run *receiveRun, datagram []byte) drop.Reason {
+func (w *Worker) receiveDatagram(run *receiveRun, datagram []byte, decoded *decodedDatagram) drop.Reason {
+	if decoded.session != nil { // A joined record may have overwritten the header.
+		return w.receiveData(run, len(datagram), decoded)
+	}
 	switch wire.ParseDatagramType(datagram) {
 	case wire.DatagramData:
-		return w.receiveData(run, datagram)
+		if len(datagram) < wire.HeaderSize+wire.TagSize {
+			return drop.Malformed
+		}
+		w.sendReset(decoded.header, run.source)
+		return drop.UnknownSession
 	case wire.DatagramInitiation:
 		return w.node.handshaker.enqueueInitiation(datagram, run.source)
 	case wire.DatagramResponse:
@@ -97,96 +102,82 @@ func (w *Worker) receiveDatagram(run *receiveRun, datagram []byte) drop.Reason {
 	return drop.UnknownVersion
 }
 
-func (w *Worker) receiveData(run *receiveRun, datagram []byte) drop.Reason {
-	header, body, ok := wire.ParseHeader(datagram)
-	if !ok {
-		return drop.Malformed
+func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram) drop.Reason {
+	header := decoded.header
+	if !decoded.isAuthentic {
+		return drop.Forged
 	}
-	if !run.continuesWith(header) {
-		w.finishRun(run)
-		if run.session = lookUp(&w.node.sessions, w.node.sessions.byIndex, header.Session); run.session == nil {
-			w.sendReset(header, run.source)
-			return drop.UnknownSession
-		}
-	}
-	peer := run.session.peer
-	missingCount, err := run.openDatagram(header, datagram)
+	missingCount, err := decoded.session.AcceptDatagram(header)
 	if err != nil {
-		return ConvertOpenError(err)
+		return drop.Replayed
 	}
+	if !header.Follows(&run.reception.Header) {
+		w.finishRun(run)
+	}
+	run.session = decoded.session
+	peer := run.session.peer
 	reception := &run.reception
 	header.AckRequest = max(header.AckRequest, reception.Header.AckRequest)
 	reception.Header = header
 	reception.DatagramCount++
 	reception.MissingCount += missingCount
 	reception.GapCount += min(max(missingCount, 0), 1)
-	reception.WireBytes += len(datagram) + peer.getOverhead(header.Provider)
-	reception.HasFullSize = reception.HasFullSize || len(datagram) >= wire.UnderlayMTU-wire.IPv6Overhead
-	return w.receiveRecords(run, body)
-}
-
-func (w *Worker) receiveRecords(run *receiveRun, body []byte) drop.Reason {
-	if len(body) == 0 {
-		w.storeHead(run, 1)
-	}
-	for len(body) > 0 {
-		recordType, value, rest, ok := wire.ParseRecord(body)
-		ok = ok && (len(value) > 0 || recordType != wire.RecordHead && recordType != wire.RecordTail)
-		if !ok || recordType != wire.RecordTail {
-			w.storeHead(run, 1)
-		}
-		body = rest
-		switch {
-		case !ok:
+	reception.WireBytes += size + peer.getOverhead(header.Provider)
+	reception.HasFullSize = reception.HasFullSize || size >= wire.UnderlayMTU-wire.IPv6Overhead
+	for index, records := 0, decoded.records; len(records) > 0; index++ {
+		recordType, value, rest, ok := wire.ParseRecord(records)
+		if !ok {
 			return drop.Malformed
-		case recordType == wire.RecordAck:
-			ack, ok := wire.ParseAck(value)
-			if !ok {
-				return drop.Malformed
-			}
-			run.acks[ack.Provider] = ack
-			run.ackedProviders.Add(ack.Provider)
-		case recordType == wire.RecordPadding || run.isRelayed():
-		case recordType == wire.RecordHead:
-			run.head = value
-			return drop.None // A head is the last record of its datagram.
-		case recordType == wire.RecordTail && run.head != nil:
-			// Both parts are in the receive buffer, so the tail moves over the bytes between them.
-			w.receiveJoinedRecord(run, append(run.head, value...))
-			run.head = nil
-		case recordType == wire.RecordTail:
-			w.receivePart(run, 1, false, value)
-		default:
-			w.node.Drops.Add(w.handler.HandleRecord(run.session.peer, recordType, slices.Clip(value)), 1)
 		}
+		if records = rest; recordType == wire.RecordHead {
+			records = nil // A head is the last record of its datagram.
+		}
+		if index < decoded.verifiedPayloadCount {
+			w.payloadKeys = decoded.payloadKeys
+		}
+		w.node.Drops.Add(w.receiveRecord(run, recordType, slices.Clip(value)), 1)
+		w.payloadKeys = nil
 	}
 	return drop.None
 }
 
-// storeHead hands a head from datagramAge datagrams ago to the reassembler.
-func (w *Worker) storeHead(run *receiveRun, datagramAge uint64) {
-	if head := run.head; head != nil {
-		run.head = nil
-		w.receivePart(run, datagramAge, true, head)
+func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, value []byte) drop.Reason {
+	switch {
+	case recordType == wire.RecordAck:
+		ack, ok := wire.ParseAck(value)
+		if !ok {
+			return drop.Malformed
+		}
+		run.acks[ack.Provider] = ack
+		run.ackedProviders.Add(ack.Provider)
+		return drop.None
+	case recordType == wire.RecordPadding || run.isRelayed():
+		return drop.None
+	case recordType == wire.RecordHead || recordType == wire.RecordTail:
+		return w.receivePart(run, recordType == wire.RecordHead, value)
 	}
+	return w.handler.HandleRecord(run.session.peer, recordType, value)
 }
 
-// receivePart reassembles the record whose head is datagramAge datagrams before the current one.
-func (w *Worker) receivePart(run *receiveRun, datagramAge uint64, isHead bool, data []byte) {
-	header := run.reception.Header
-	id := splitID{counter: header.Counter - datagramAge, provider: header.Provider, lane: header.Lane}
+// receivePart reassembles a record whose two parts arrive in separate messages.
+func (w *Worker) receivePart(run *receiveRun, isHead bool, data []byte) drop.Reason {
+	header := &run.reception.Header
+	id := splitID{counter: header.Counter, provider: header.Provider, lane: header.Lane}
+	if len(data) == 0 {
+		return drop.Malformed
+	}
+	if !isHead {
+		id.counter--
+	}
 	var isComplete bool
-	if w.joinedRecord, isComplete = run.session.splitRecords.addPart(w.joinedRecord[:0], id, isHead, data); isComplete {
-		w.receiveJoinedRecord(run, w.joinedRecord)
+	if w.joinedRecord, isComplete = run.session.splitRecords.addPart(w.joinedRecord[:0], id, isHead, data); !isComplete {
+		return drop.None
 	}
-}
-
-func (w *Worker) receiveJoinedRecord(run *receiveRun, record []byte) {
-	reason := drop.Malformed
-	if recordType, value, rest, ok := wire.ParseRecord(record); ok && len(rest) == 0 {
-		reason = w.handler.HandleRecord(run.session.peer, recordType, slices.Clip(value))
+	if !wire.IsSplitRecord(w.joinedRecord, len(w.joinedRecord)) {
+		return drop.Malformed
 	}
-	w.node.Drops.Add(reason, 1)
+	recordType, value, _, _ := wire.ParseRecord(w.joinedRecord)
+	return w.handler.HandleRecord(run.session.peer, recordType, slices.Clip(value))
 }
 
 // finishRun updates the session and the link, once for all datagrams of the run.
@@ -194,7 +185,6 @@ func (w *Worker) finishRun(run *receiveRun) {
 	if run.reception.DatagramCount == 0 {
 		return
 	}
-	w.storeHead(run, 0)
 	run.reception.ArrivedAt = run.arrivedAt
 	peer := run.session.peer
 	peer.mutex.Lock()

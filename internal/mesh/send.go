@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -41,6 +42,10 @@ func (w *Worker) BeginRecord(hop Hop, recordType wire.RecordType, valueSize int)
 // EndRecord completes the record of the last BeginRecord.
 func (w *Worker) EndRecord() { w.trains.current.endRecord() }
 
+// EndSealedRecord is EndRecord for a wire.RecordRouted whose payload keys must seal. Its route header
+// must have the wire.PayloadID.
+func (w *Worker) EndSealedRecord(keys *session.Session) { w.trains.current.endUnsealedRecord(keys) }
+
 // SendRecord queues a copy of value until Flush.
 func (w *Worker) SendRecord(hop Hop, recordType wire.RecordType, value []byte) {
 	copy(w.BeginRecord(hop, recordType, len(value)), value)
@@ -56,16 +61,16 @@ func (w *Worker) sendTrains(otherCount int) {
 	if len(w.trains.expedited)+otherCount+len(w.messages) == 0 {
 		return
 	}
-	isPipelined := otherCount > 0 && w.shouldUseSender(w.trains.others[:otherCount])
 	w.now = w.node.Now()
 	for _, trains := range [...][]*train{w.trains.expedited, w.trains.others[:otherCount]} {
 		for _, next := range trains {
 			switch finished, ok := w.finishTrain(next); {
-			case ok && isPipelined && !next.hop.IsExpedited:
+			case ok && w.runner != nil && !next.hop.IsExpedited:
+				w.runner.addTrain(finished)
+				w.trains.pool.activeSize -= cap(next.buffer)
 				next.buffer = nil
-				w.sender.enqueueTrain(finished)
 			case ok:
-				w.messages = append(w.messages, finished.seal())
+				w.messages = append(w.messages, finished.seal(&w.decoder.scratch))
 			}
 			if len(w.messages) >= maxMessagesPerSendTime {
 				w.sendMessages()

@@ -30,16 +30,34 @@ type train struct {
 	datagramCount int
 	recordCount   int
 	probeRequest  wire.AckRequest
-	// splitOffset is where the record being written must be split, or 0.
-	splitOffset int
+	// lastRecord is that of the last beginRecord. unsealed lists those with a payload in plaintext.
+	lastRecord recordLocation
+	unsealed   []recordLocation
 	// next chains the trains in one bucket of a trainSet.
 	next *train
+}
+
+// recordLocation is where the value of a record is in a train's buffer until it is split.
+type recordLocation struct {
+	// splitOffset is where the tail starts, or 0.
+	start, splitOffset, end int
+	// payloadKeys seals the payload.
+	payloadKeys *session.Session
+}
+
+// moveTail makes room for a tag and the headers of the next datagram.
+func (l *recordLocation) moveTail(buffer []byte) {
+	if l.splitOffset > 0 {
+		tailOffset := l.splitOffset + splitGap
+		tailSize := copy(buffer[tailOffset:], buffer[l.splitOffset:l.end])
+		wire.PutRecordHeader(buffer[tailOffset-wire.RecordHeaderSize:], wire.RecordTail, tailSize)
+	}
 }
 
 func getFullSize(hop Hop) int { return wire.UnderlayMTU - hop.Peer.getOverhead(hop.Provider) }
 
 func (t *train) reset(hop Hop) {
-	*t = train{hop: hop, pool: t.pool, buffer: t.buffer[:0], datagramSize: getFullSize(hop), datagramCount: 1}
+	*t = train{hop: hop, pool: t.pool, buffer: t.buffer[:0], unsealed: t.unsealed[:0], datagramSize: getFullSize(hop), datagramCount: 1}
 	if hop.Peer.Selection().IsNarrow(hop.Provider) {
 		t.datagramSize = narrowDatagramSize
 	}
@@ -80,53 +98,62 @@ func (t *train) appendRecord(recordType wire.RecordType, valueSize int) []byte {
 	return record[wire.RecordHeaderSize:]
 }
 
-// beginRecord returns contiguous space for a value, even if endRecord will split it.
+// beginRecord returns contiguous space for a value, even if it will be split.
 func (t *train) beginRecord(recordType wire.RecordType, valueSize int) []byte {
 	t.recordCount++
-	recordSize := wire.RecordHeaderSize + valueSize
-	for recordSize > t.getFreeSize() {
+	recordSize, splitOffset, gapSize := wire.RecordHeaderSize+valueSize, 0, 0
+	for splitOffset == 0 && recordSize > t.getFreeSize() {
 		headSize := t.getFreeSize() - wire.RecordHeaderSize
 		if headSize >= wire.MinHeadSize && recordSize-headSize <= t.datagramSize-splitGap {
 			wire.PutRecordHeader(t.extend(wire.RecordHeaderSize), wire.RecordHead, headSize)
-			t.splitOffset = len(t.buffer) + headSize
-			break
+			splitOffset, gapSize = len(t.buffer)+headSize, splitGap
+		} else {
+			t.padDatagram()
+			t.extend(wire.TagSize + wire.HeaderSize)
 		}
-		t.padDatagram()
-		t.extend(wire.TagSize + wire.HeaderSize)
 		t.datagramCount++
 	}
-	return t.appendRecord(recordType, valueSize)
+	start := len(t.buffer) + wire.RecordHeaderSize
+	wire.PutRecordHeader(t.extend(recordSize+gapSize), recordType, valueSize)
+	t.lastRecord = recordLocation{start: start, splitOffset: splitOffset, end: start + valueSize}
+	return t.buffer[start:t.lastRecord.end]
 }
 
-func (t *train) endRecord() {
-	if t.splitOffset == 0 {
-		return
-	}
-	tailSize := len(t.buffer) - t.splitOffset
-	t.extend(splitGap)
-	tailOffset := t.splitOffset + splitGap
-	copy(t.buffer[tailOffset:], t.buffer[t.splitOffset:])
-	wire.PutRecordHeader(t.buffer[tailOffset-wire.RecordHeaderSize:], wire.RecordTail, tailSize)
-	t.splitOffset = 0
-	t.datagramCount++
+func (t *train) endRecord() { t.lastRecord.moveTail(t.buffer) }
+
+// endUnsealedRecord leaves the record to finishedTrain.seal, which runners call in parallel.
+func (t *train) endUnsealedRecord(keys *session.Session) {
+	t.lastRecord.payloadKeys = keys
+	t.unsealed = append(t.unsealed, t.lastRecord)
 }
 
-// finishedTrain is a train that only lacks its headers and tags.
+// finishedTrain is a train that only lacks its headers and ciphers.
 type finishedTrain struct {
 	message    udpio.Message
 	keys       *session.Session
 	header     wire.Header
 	protection session.Protection
+	unsealed   []recordLocation
 }
 
 func (t *train) finish(keys *session.Session, address Address, header wire.Header) finishedTrain {
 	t.extend(wire.TagSize)
-	return finishedTrain{address.buildMessage(t.buffer, min(t.datagramSize, len(t.buffer))), keys, header, t.hop.Peer.role.getProtection()}
+	keys.ReserveCounters(&header, (len(t.buffer)+t.datagramSize-1)/t.datagramSize)
+	return finishedTrain{address.buildMessage(t.buffer, min(t.datagramSize, len(t.buffer))), keys, header, t.hop.Peer.role.getProtection(), t.unsealed}
 }
 
-func (t finishedTrain) seal() udpio.Message {
+func (t finishedTrain) seal(scratch *session.Scratch) udpio.Message {
+	for index := range t.unsealed {
+		record := &t.unsealed[index]
+		value := t.message.Data[record.start:record.end]
+		headerSize := wire.RouteHeaderSize(wire.RouteHeader(value).SegmentCount())
+		record.payloadKeys.SealPayload(value[:headerSize], value[headerSize:], scratch)
+		record.moveTail(t.message.Data)
+	}
+	clear(t.unsealed)
 	for datagram := range slices.Chunk(t.message.Data, t.message.SegmentSize) {
-		t.keys.SealDatagram(t.header, t.protection, datagram)
+		t.keys.SealDatagram(t.header, t.protection, datagram, scratch)
+		t.header.Counter++
 	}
 	return t.message
 }

@@ -30,8 +30,7 @@ type recordingNode struct {
 	sent   []udpio.Message
 	values [][]byte
 	// queued is the backlog that Receive returns.
-	queued      []udpio.Message
-	retainCount int
+	queued []udpio.Message
 }
 
 func (n *recordingNode) Receive(time.Duration) (batch []udpio.Message, err error) {
@@ -42,8 +41,6 @@ func (n *recordingNode) Receive(time.Duration) (batch []udpio.Message, err error
 	batch, n.queued = n.queued[:count], n.queued[count:]
 	return batch, nil
 }
-
-func (n *recordingNode) RetainBatch() { n.retainCount++ }
 
 func (n *recordingNode) Send(messages []udpio.Message) int {
 	for _, message := range messages {
@@ -117,7 +114,6 @@ func FuzzRecordsSurviveSplitting(f *testing.F) {
 			sender.worker.SendRecord(Hop{Peer: sender.peer}, wire.RecordRouted, expected[index])
 		}
 		sender.worker.Flush()
-		sender.worker.waitForSender()
 		for _, message := range sender.sent {
 			require.LessOrEqual(t, message.SegmentSize+sender.peer.getOverhead(0), wire.UnderlayMTU)
 			require.LessOrEqual(t, len(message.Data), udpio.MaxTrainDatagrams*message.SegmentSize)
@@ -155,7 +151,9 @@ func FuzzReceive(f *testing.F) {
 			message.Data = nil
 			for body := range slices.Chunk(bodies, int(maxOffset)+1) {
 				datagram := slices.Concat(make([]byte, wire.HeaderSize), body, make([]byte, wire.TagSize))
-				sender.peer.CurrentSession().SealDatagram(wire.Header{}, session.Encrypted, datagram)
+				var header wire.Header
+				sender.peer.CurrentSession().ReserveCounters(&header, 1)
+				sender.peer.CurrentSession().SealDatagram(header, session.Encrypted, datagram, new(session.Scratch))
 				message.Data = append(message.Data, datagram...)
 			}
 			for message.Data = range slices.Chunk(message.Data, message.SegmentSize*[]int{1, udpio.MaxTrainDatagrams}[index]) {
@@ -166,27 +164,6 @@ func FuzzReceive(f *testing.F) {
 		require.Equal(t, values[0], values[1])
 		require.LessOrEqual(t, len(slices.Concat(values[0]...)), len(bodies))
 	})
-}
-
-func TestPipelinedBatchRejectsForgedAndReplayedDatagrams(t *testing.T) {
-	const trainCount = 16
-	sender, receiver := connectRecordingNodes(t, "192.0.2.1:1")
-	value, recordCount := make([]byte, wire.UnderlayMTU-wire.IPv4Overhead-splitGap), 0 // one per datagram
-	for ; len(sender.worker.trains.others) <= trainCount; recordCount++ {
-		sender.worker.SendRecord(Hop{Peer: sender.peer}, wire.RecordRouted, value)
-	}
-	sender.worker.Flush()
-	sender.worker.waitForSender()
-	for index, message := range sender.sent[:trainCount] {
-		message.Data[index*message.SegmentSize+100]++
-	}
-	sender.Send(sender.sent) // replays every train
-	receiver.queued = sender.sent
-	require.ErrorIs(t, receiver.worker.run(), net.ErrClosed)
-	require.Equal(t, trainCount/2, receiver.retainCount)
-	require.Equal(t, slices.Repeat([][]byte{value}, recordCount-trainCount), receiver.values)
-	require.EqualValues(t, 2*trainCount, receiver.worker.node.Drops.Count(drop.Forged))
-	require.EqualValues(t, recordCount-trainCount, receiver.worker.node.Drops.Count(drop.Replayed))
 }
 
 func TestOnlyBacklogHoldsTrains(t *testing.T) {
@@ -222,7 +199,6 @@ func TestTrainMemoryIsBoundedAndOrderKept(t *testing.T) {
 		require.LessOrEqual(t, sender.worker.trains.pool.activeSize, maxActiveSize+1<<16)
 	}
 	sender.worker.Flush()
-	sender.worker.waitForSender()
 	require.Zero(t, sender.worker.trains.pool.activeSize)
 	receiver.worker.ProcessBatch(sender.sent)
 	require.Len(t, receiver.values, recordCount)

@@ -124,10 +124,14 @@ func (p *bufferPool) growBuffer(buffer []byte, size int) []byte {
 }
 
 func (p *bufferPool) releaseBuffer(buffer []byte) {
-	if size := cap(buffer); size > 0 {
-		p.free[getBufferClass(size)] = append(p.free[getBufferClass(size)], buffer)
-		p.activeSize -= size
+	if p.activeSize -= cap(buffer); cap(buffer) > 0 {
+		p.addFreeBuffer(buffer)
 	}
+}
+
+func (p *bufferPool) addFreeBuffer(buffer []byte) {
+	class := getBufferClass(cap(buffer))
+	p.free[class] = append(p.free[class], buffer)
 }
 
 func popLast[T any](stack *[]T) T {

@@ -5,6 +5,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -44,7 +45,7 @@ type BackboneHandler interface {
 	RecordReception(peer *Peer, reception link.Reception)
 }
 
-// Worker holds the buffers and lanes of one goroutine.
+// Worker holds buffers and lanes that one goroutine uses at a time.
 type Worker struct {
 	node    *Node
 	index   int
@@ -56,10 +57,12 @@ type Worker struct {
 	// The worker has read all that arrived until readAt. batchStartedAt is the first now of its last batch.
 	readAt, batchStartedAt time.Duration
 
-	// verifications is parallel to the batch if the receiveStage has read it, and otherwise empty.
-	verifications []verification
-	receiver      receiveStage
-	sender        sendStage
+	pipeline pipeline
+	// runner seals and sends the batch's trains that are not expedited. If it is nil, the worker does.
+	runner  *runner
+	decoder decoder
+	// payloadKeys is set while a record is handled whose payload a decoder has verified with it.
+	payloadKeys   *session.Session
 	trains        trainSet
 	messages      []udpio.Message
 	duePeers      []*Peer
@@ -78,7 +81,6 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 	worker.backbone, _ = handler.(BackboneHandler)
 	worker.trains.initialize(worker.backbone != nil)
 	worker.relayedTrain.pool = &worker.trains.pool
-	worker.bindStages()
 	n.workers = append(n.workers, worker)
 	return worker
 }
@@ -92,22 +94,14 @@ func (w *Worker) Lane(isExpedited bool) wire.Lane { return wire.NewLane(w.index,
 // Wake makes the worker run a batch soon. Any goroutine may call it.
 func (w *Worker) Wake() { w.conn.Wake() }
 
-func (w *Worker) run() error {
-	for timeout := time.Duration(0); ; {
-		messages, err := w.conn.Receive(timeout)
-		if err == nil {
-			messages, err = w.processLongTrains(messages)
-		}
-		if err != nil {
-			return err
-		}
-		timeout = max(w.ProcessBatch(messages)-w.node.Now(), 0)
-	}
-}
-
 // ProcessBatch is one turn of the worker's loop. It returns when the worker must run next.
 func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
 	w.now = w.node.Now()
+	w.decoder.decodeMessages(w.node, messages)
+	return w.processDecodedBatch(messages, &w.decoder, w.now)
+}
+
+func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder, receivedAt time.Duration) time.Duration {
 	if overflowCount := w.conn.OverflowCount(); overflowCount != w.overflowCount {
 		w.node.Drops.Add(drop.ReceiveOverflow, int(overflowCount-w.overflowCount))
 		w.node.Monitor.RecordOverflow(w.now)
@@ -123,7 +117,11 @@ func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
 	w.readAt = min(max(time.Duration(w.node.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
 	w.batchStartedAt = w.now
 	hold := min(backlog, maxTrainHold)
-	w.receiveMessages(messages)
+	if w.runner != nil { // Its trains are long already.
+		hold = 0
+	}
+	w.receiveMessages(messages, decoded.datagrams, receivedAt)
+	decoded.truncateDatagrams(0)
 	w.sendTrains(w.trains.countDueTrains(w.now - hold))
 	w.pollDuePeers()
 	wakeAt := min(w.handler.FinishBatch(), w.now+maxSleep)

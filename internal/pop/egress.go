@@ -7,6 +7,7 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -16,16 +17,15 @@ func (w *worker) terminateRoute(header wire.RouteHeader, payload []byte) drop.Re
 		w.ReceiveRelayed(payload)
 		return drop.None
 	}
-	ingress := w.config.findNeighbor(header.Segment(0).PoP())
-	if ingress == nil {
+	if w.config.findNeighbor(header.Segment(0).PoP()) == nil {
 		return drop.UnknownPoP
 	}
-	keys := ingress.peer.FindSession(header.PayloadID().Key)
+	keys := w.node.findPayloadKeys(header)
 	if keys == nil {
 		return drop.UnknownSession
 	}
 	// The header is the associated data, so this fails if a transit PoP changed the list or epoch.
-	plaintext, err := keys.OpenPayload(header, payload)
+	plaintext, err := w.OpenPayload(keys, header, payload)
 	if err != nil {
 		reason := mesh.ConvertOpenError(err)
 		if reason == drop.Replayed && w.countCopies(header) > 1 {
@@ -37,6 +37,13 @@ func (w *worker) terminateRoute(header wire.RouteHeader, payload []byte) drop.Re
 		return w.handleEgressPacket(header, plaintext)
 	}
 	return w.handleMessage(header, plaintext)
+}
+
+func (n *Node) findPayloadKeys(header wire.RouteHeader) *session.Session {
+	if ingress := n.snapshot.Load().findNeighbor(header.Segment(0).PoP()); ingress != nil {
+		return ingress.peer.FindSession(header.PayloadID().Key)
+	}
+	return nil
 }
 
 func (w *worker) countCopies(header wire.RouteHeader) int {

@@ -128,8 +128,8 @@ func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet
 		binary.BigEndian.PutUint32(payload, uint32(packet.destination.Tenant))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
 		copy(payload[wire.DestinationSize:], packet.data)
-		keys.SealPayload(payloadID, header, payload)
-		w.EndRecord()
+		header.SetPayloadID(payloadID)
+		w.EndSealedRecord(keys)
 		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target); isDue {
 			w.sendRequest(candidate.Segments, stamp.Service, probe)
 		}

@@ -113,8 +113,8 @@ func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message) {
 	w.scratch = wire.AppendMessage(w.scratch[:0], message)
 	if header, payload, _ := w.beginRouted(stamp, len(w.scratch)+wire.TagSize); header != nil {
 		copy(payload, w.scratch)
-		keys.SealPayload(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)), header, payload)
-		w.EndRecord()
+		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))
+		w.EndSealedRecord(keys)
 	}
 }
 

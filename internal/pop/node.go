@@ -103,6 +103,7 @@ func New(options Options) (*Node, error) {
 	}
 	node.mesh = mesh.NewNode(mesh.Options{
 		PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment, AdmitPeer: node.admitSite,
+		FindPayloadKeys: node.findPayloadKeys,
 		HandleForeignDatagram: func(datagram []byte, source mesh.Address) drop.Reason {
 			return node.routers.HandleDatagram(datagram, source)
 		},

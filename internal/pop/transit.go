@@ -25,7 +25,7 @@ func (w *worker) handleRouted(sender *neighbor, value []byte) drop.Reason {
 // list says, and the only change that a PoP makes is to advance the index.
 func (w *worker) validateSegments(sender *neighbor, header wire.RouteHeader) bool {
 	index := header.Index()
-	return header.Segment(index).PoP() == w.node.id && header.Segment(index-1).PoP() == sender.id && !header.Segments().HasRepeatedPoP()
+	return header.Segment(index).PoP() == w.node.id && header.Segment(index-1).PoP() == sender.id && !header.HasRepeatedPoP()
 }
 
 // forwardRouted is transit. It reads no route table, so the packet's epoch need not be this PoP's.

@@ -40,12 +40,10 @@ type keyTable struct {
 	lanes  [wire.LaneCount]atomic.Pointer[[purposeCount]atomic.Pointer[laneKey]]
 }
 
-// laneKey is one AES-128-GCM key. A lane's owner uses an outbound key without the mutex.
+// laneKey is one AES-128-GCM key. The mutex guards window, and a lane's owner nextCounter.
 type laneKey struct {
-	mutex sync.Mutex
-	aead  cipher.AEAD
-	// nonce is a field because a local array would escape to the heap through the interface call.
-	nonce       Nonce
+	mutex       sync.Mutex
+	aead        cipher.AEAD
 	nextCounter uint64
 	window      Window
 }
@@ -74,40 +72,38 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (k *laneKey) takeCounter() uint64 {
+// takeCounters returns the first of count unused counters.
+func (k *laneKey) takeCounters(count int) uint64 {
 	// At 10 million packets a second this takes 325 days without a rekey.
-	if k.nextCounter > wire.MaxCounter {
+	if k.nextCounter += uint64(count); k.nextCounter > wire.MaxCounter {
 		panic("session: counter exhausted")
 	}
-	k.nextCounter++
-	return k.nextCounter - 1
+	return k.nextCounter - uint64(count)
 }
 
-// Nonce is a buffer for one AES-GCM nonce.
-type Nonce [12]byte
+// nonce is a buffer for one AES-GCM nonce.
+type nonce [12]byte
 
-func (n *Nonce) encode(copyNumber uint8, counter uint64) []byte {
+func (n *nonce) encode(copyNumber uint8, counter uint64) []byte {
 	n[3] = copyNumber
 	binary.BigEndian.PutUint64(n[4:], counter)
 	return n[:]
 }
 
 // seal encrypts sealed in place, except for its last wire.TagSize bytes, which receive the tag.
-func (k *laneKey) seal(copyNumber uint8, counter uint64, associated, sealed []byte) {
-	k.aead.Seal(sealed[:0], k.nonce.encode(copyNumber, counter), sealed[:len(sealed)-wire.TagSize], associated)
+func (k *laneKey) seal(nonce, associated, sealed []byte) {
+	k.aead.Seal(sealed[:0], nonce, sealed[:len(sealed)-wire.TagSize], associated)
 }
 
-// open reverses seal. Only an authentic counter enters the replay window.
-func (k *laneKey) open(copyNumber uint8, counter uint64, associated, sealed []byte) (missingCount int, err error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if _, err := k.aead.Open(sealed[:0], k.nonce.encode(copyNumber, counter), sealed, associated); err != nil {
-		return 0, ErrForged
-	}
-	return k.acceptCounter(counter)
+// open reverses seal, and reports whether the tag is right.
+func (k *laneKey) open(nonce, associated, sealed []byte) bool {
+	_, err := k.aead.Open(sealed[:0], nonce, sealed, associated)
+	return err == nil
 }
 
 func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
 	missingCount, isFresh := k.window.Accept(counter)
 	if !isFresh {
 		return 0, ErrReplayed
@@ -115,76 +111,28 @@ func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
 	return missingCount, nil
 }
 
-// Protection says what a datagram's key does to its records.
-type Protection bool
-
-const (
-	// Authenticated leaves the records readable. PoPs use it, because payloads are already sealed.
-	Authenticated Protection = false
-	// Encrypted also hides the records.
-	Encrypted Protection = true
-)
-
-func (p Protection) splitDatagram(datagram []byte) (associated, sealed []byte) {
-	if p == Encrypted {
-		return datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
-	}
-	tagOffset := len(datagram) - wire.TagSize
-	return datagram[:tagOffset], datagram[tagOffset:]
-}
-
-// SealDatagram writes header, with the session index and the next counter, and the tag around
-// the records in datagram. Only the owner of header.Lane may call it.
-func (s *Session) SealDatagram(header wire.Header, protection Protection, datagram []byte) {
-	key := s.outbound.getKey(uint8(header.Provider), header.Lane)
-	header.Session, header.Counter = s.Remote.Index, key.takeCounter()
-	header.Encode(datagram)
-	associated, sealed := protection.splitDatagram(datagram)
-	key.seal(0, header.Counter, associated, sealed)
-}
-
-// OpenDatagram verifies datagram, whose parsed header is given, and decrypts it in place.
-// missingCount is that of Window.Accept.
-func (s *Session) OpenDatagram(header wire.Header, protection Protection, datagram []byte) (missingCount int, err error) {
-	associated, sealed := protection.splitDatagram(datagram)
-	return s.inbound.getKey(uint8(header.Provider), header.Lane).open(0, header.Counter, associated, sealed)
-}
-
-// VerifyDatagram is the first half of OpenDatagram. It takes no lock, so the datagrams of one lane
-// can be verified in parallel, each goroutine with its own nonce. It does not detect a replay.
-func (s *Session) VerifyDatagram(header wire.Header, protection Protection, datagram []byte, nonce *Nonce) bool {
-	associated, sealed := protection.splitDatagram(datagram)
-	_, err := s.inbound.getKey(uint8(header.Provider), header.Lane).aead.Open(sealed[:0], nonce.encode(0, header.Counter), sealed, associated)
-	return err == nil
-}
-
-// AcceptDatagram is the second half of OpenDatagram, for a datagram that VerifyDatagram has passed.
-func (s *Session) AcceptDatagram(header wire.Header) (missingCount int, err error) {
-	key := s.inbound.getKey(uint8(header.Provider), header.Lane)
-	key.mutex.Lock()
-	defer key.mutex.Unlock()
-	return key.acceptCounter(header.Counter)
-}
-
 // NewPayloadID returns the ID for all copies of one packet. Only the owner of lane may call it.
 func (s *Session) NewPayloadID(lane wire.Lane) wire.PayloadID {
-	counter := s.outbound.getKey(payloadPurpose, lane).takeCounter()
+	counter := s.outbound.getKey(payloadPurpose, lane).takeCounters(1)
 	return wire.PayloadID{Counter: counter, Key: uint8(s.Remote.Index), Lane: lane}
 }
 
-// SealPayload stores id in header and encrypts payload in place, bound to the header. The last
-// wire.TagSize bytes of payload receive the tag. An id must be used once per copy number.
-func (s *Session) SealPayload(id wire.PayloadID, header wire.RouteHeader, payload []byte) {
-	header.SetPayloadID(id)
-	s.outbound.getKey(payloadPurpose, id.Lane).seal(header.Copy(), id.Counter, header.ImmutableBytes(), payload)
+// SealPayload encrypts payload in place, bound to header, which must have its wire.PayloadID. The
+// last wire.TagSize bytes of payload receive the tag. An ID must be used once per copy number.
+func (s *Session) SealPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) {
+	id := header.PayloadID()
+	s.outbound.getKey(payloadPurpose, id.Lane).seal(scratch.nonce.encode(header.Copy(), id.Counter), header.ImmutableBytes(), payload)
 }
 
-// OpenPayload decrypts payload in place. Both copies of a packet have one counter, so the later
-// one fails with ErrReplayed.
-func (s *Session) OpenPayload(header wire.RouteHeader, payload []byte) ([]byte, error) {
+// VerifyPayload authenticates payload and decrypts it in place. It does not detect a replay.
+func (s *Session) VerifyPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) bool {
 	id := header.PayloadID()
-	if _, err := s.inbound.getKey(payloadPurpose, id.Lane).open(header.Copy(), id.Counter, header.ImmutableBytes(), payload); err != nil {
-		return nil, err
-	}
-	return payload[:len(payload)-wire.TagSize], nil
+	return s.inbound.getKey(payloadPurpose, id.Lane).open(scratch.nonce.encode(header.Copy(), id.Counter), header.ImmutableBytes(), payload)
+}
+
+// AcceptPayload follows VerifyPayload. Both copies of a packet have one ID, so the later one fails
+// with ErrReplayed.
+func (s *Session) AcceptPayload(id wire.PayloadID) error {
+	_, err := s.inbound.getKey(payloadPurpose, id.Lane).acceptCounter(id.Counter)
+	return err
 }

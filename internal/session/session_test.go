@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/subtle"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -43,14 +45,18 @@ func establishSessions(t *testing.T) (initiator, responder *Session) {
 
 func sealDatagram(keys *Session, header wire.Header, protection Protection) []byte {
 	datagram := slices.Concat(make([]byte, wire.HeaderSize), plaintext, make([]byte, wire.TagSize))
-	keys.SealDatagram(header, protection, datagram)
+	keys.ReserveCounters(&header, 1)
+	keys.SealDatagram(header, protection, datagram, new(Scratch))
 	return datagram
 }
 
 func openDatagram(keys *Session, protection Protection, datagram []byte) ([]byte, error) {
 	datagram = bytes.Clone(datagram)
 	header, body, _ := wire.ParseHeader(datagram)
-	_, err := keys.OpenDatagram(header, protection, datagram)
+	if !keys.VerifyDatagram(header, protection, datagram, new(Scratch)) {
+		return nil, ErrForged
+	}
+	_, err := keys.AcceptDatagram(header)
 	return body, err
 }
 
@@ -99,22 +105,53 @@ func TestPayloadIsBoundToItsRouteAndDeliveredOnce(t *testing.T) {
 		stamp := wire.Stamp{Epoch: 7, Segments: wire.NewSegmentList(1, 2, 3), Copy: uint8(number)}
 		headers[number] = stamp.Encode(make([]byte, wire.MaxRouteHeaderSize))
 		payloads[number] = slices.Concat(plaintext, make([]byte, wire.TagSize))
-		ingress.SealPayload(id, headers[number], payloads[number])
+		headers[number].SetPayloadID(id)
+		ingress.SealPayload(headers[number], payloads[number], new(Scratch))
 		headers[number].AdvanceIndex()
 	}
 	assert.NotEqual(t, payloads[0][:len(plaintext)], payloads[1][:len(plaintext)], "the copies share a nonce")
 	immutable := headers[0].ImmutableBytes()
 	for offset := range immutable {
 		immutable[offset] ^= 2
-		_, err := egress.OpenPayload(headers[0], bytes.Clone(payloads[0]))
-		require.ErrorIs(t, err, ErrForged, "offset %d", offset)
+		require.False(t, egress.VerifyPayload(headers[0], bytes.Clone(payloads[0]), new(Scratch)), "offset %d", offset)
 		immutable[offset] ^= 2
 	}
-	opened, err := egress.OpenPayload(headers[1], payloads[1])
-	require.NoError(t, err)
-	assert.Equal(t, plaintext, opened)
-	_, err = egress.OpenPayload(headers[0], payloads[0])
-	assert.ErrorIs(t, err, ErrReplayed)
+	for number, expected := range []error{nil, ErrReplayed} {
+		header, payload := headers[1-number], payloads[1-number]
+		require.True(t, egress.VerifyPayload(header, payload, new(Scratch)))
+		assert.Equal(t, plaintext, payload[:len(plaintext)])
+		assert.ErrorIs(t, egress.AcceptPayload(header.PayloadID()), expected)
+	}
+}
+
+// The change is a multiple of the CRC's polynomial, so only the tag can detect it.
+func TestChangeThatKeepsTheChecksumPassesOnlyInsideASealedPayload(t *testing.T) {
+	polynomial := []byte{0x41, 0x06, 0x71, 0xdb, 0x01}
+	sender, receiver := establishSessions(t)
+	stamp := wire.Stamp{Segments: wire.NewSegmentList(1, 2, 3)}
+	datagram, isSealed := make([]byte, wire.HeaderSize), map[int]bool{}
+	const valueSize = 80
+	for _, record := range []struct {
+		recordType wire.RecordType
+		clearSize  int
+	}{{wire.RecordTail, 0}, {wire.RecordAck, valueSize}, {wire.RecordStatus, valueSize}, {wire.RecordRouted, wire.RouteHeaderSize(3)}, {wire.RecordHead, wire.MinHeadSize}} {
+		start := len(datagram) + wire.RecordHeaderSize
+		datagram = append(datagram, make([]byte, wire.RecordHeaderSize+valueSize)...)
+		wire.PutRecordHeader(datagram[start-wire.RecordHeaderSize:], record.recordType, valueSize)
+		stamp.Encode(datagram[start:])
+		for offset := start + record.clearSize; offset <= len(datagram)-len(polynomial); offset++ {
+			isSealed[offset] = true
+		}
+	}
+	tagOffset := len(datagram)
+	datagram = append(datagram, make([]byte, wire.TagSize)...)
+	sender.SealDatagram(wire.Header{}, Authenticated, datagram, new(Scratch))
+	for offset := range tagOffset - len(polynomial) + 1 {
+		changed := bytes.Clone(datagram)
+		subtle.XORBytes(changed[offset:], changed[offset:], polynomial)
+		require.Equal(t, crc32.ChecksumIEEE(datagram[:tagOffset]), crc32.ChecksumIEEE(changed[:tagOffset]))
+		require.Equal(t, isSealed[offset], receiver.VerifyDatagram(wire.Header{}, Authenticated, changed, new(Scratch)), "offset %d", offset)
+	}
 }
 
 func FuzzHandshakeRejectsArbitraryMessages(f *testing.F) {

@@ -14,7 +14,7 @@ import (
 // A batch ends when the device has nothing more, or after one of these limits.
 const (
 	maxBatchPackets = 256
-	maxBatchSize    = 240 << 10
+	maxBatchSize    = 120 << 10
 )
 
 // deviceQueue is a Queue of a Device. Its descriptor is non-blocking, so it makes raw system calls.
@@ -23,9 +23,12 @@ type deviceQueue struct {
 	rawConn syscall.RawConn
 
 	readFrame []byte
-	batch     packetBatch
-	readErr   error
-	handoff   netpoll.Handoff
+	batches   []packetBatch
+	// batch and mayWait are the arguments of readCallback.
+	batch   *packetBatch
+	mayWait bool
+	readErr error
+	handoff netpoll.Handoff
 
 	coalescer  coalescer
 	writeFrame []byte
@@ -38,27 +41,36 @@ type deviceQueue struct {
 
 func newDeviceQueue(file *os.File, offloads int) (queue *deviceQueue, err error) {
 	queue = &deviceQueue{File: file, readFrame: make([]byte, maxFrameSize+1)}
-	queue.readCallback, queue.writeCallback = queue.readBatch, queue.writePendingFrame
+	queue.readCallback, queue.writeCallback = queue.readFrames, queue.writePendingFrame
 	queue.coalescer = coalescer{mergesTCP: offloads != 0, mergesUDP: offloads&udpOffloads != 0, emitFrame: queue.emitFrame}
 	queue.rawConn, err = file.SyscallConn()
 	return queue, err
 }
 
 func (q *deviceQueue) ReadPackets() ([][]byte, error) {
-	q.batch.reset()
-	if q.rawConn.Read(q.readCallback) != nil {
-		return nil, os.ErrClosed
-	}
-	q.handoff.RecordBatch(len(q.batch.packets), len(q.batch.storage))
-	return q.batch.packets, q.readErr
+	packets, _, err := q.ReadBatch(0, true)
+	return packets, err
 }
 
-// readBatch returns false to wait for the device.
-func (q *deviceQueue) readBatch(fd uintptr) bool {
+func (q *deviceQueue) ReadBatch(bufferIndex int, mayWait bool) (packets [][]byte, hasSegments bool, err error) {
+	for bufferIndex >= len(q.batches) {
+		q.batches = append(q.batches, packetBatch{})
+	}
+	q.batch, q.mayWait = &q.batches[bufferIndex], mayWait
+	q.batch.reset()
+	if q.rawConn.Read(q.readCallback) != nil {
+		return nil, false, os.ErrClosed
+	}
+	q.handoff.RecordBatch(len(q.batch.packets), len(q.batch.storage))
+	return q.batch.packets, q.batch.hasSegments, q.readErr
+}
+
+// readFrames returns false to wait for the device.
+func (q *deviceQueue) readFrames(fd uintptr) bool {
 	for len(q.batch.packets) < maxBatchPackets && len(q.batch.storage) < maxBatchSize {
 		size, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&q.readFrame[0])), uintptr(len(q.readFrame)))
 		switch {
-		case errno == unix.EAGAIN && len(q.batch.packets) == 0:
+		case errno == unix.EAGAIN && len(q.batch.packets) == 0 && q.mayWait:
 			q.handoff.Reset()
 			return false
 		case errno == unix.EAGAIN:

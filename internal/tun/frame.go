@@ -48,11 +48,14 @@ func getTCPHeaderSize(tcp []byte) int { return int(tcp[12]>>4) * 4 }
 
 // packetBatch holds packets back to back. Its buffers grow with use.
 type packetBatch struct {
-	storage []byte
-	packets [][]byte
+	storage     []byte
+	packets     [][]byte
+	hasSegments bool
 }
 
-func (b *packetBatch) reset() { b.storage, b.packets = b.storage[:0], b.packets[:0] }
+func (b *packetBatch) reset() {
+	b.storage, b.packets, b.hasSegments = b.storage[:0], b.packets[:0], false
+}
 
 // appendPacket returns the stored concatenation of header and payload.
 func (b *packetBatch) appendPacket(header, payload []byte) []byte {
@@ -69,6 +72,7 @@ func (b *packetBatch) appendFrame(frame []byte) {
 	header, packet := getFrameHeader(frame), frame[frameHeaderSize:]
 	if header.gsoType != unix.VIRTIO_NET_HDR_GSO_NONE {
 		b.appendSegments(packet, int(header.segmentSize))
+		b.hasSegments = true
 		return
 	}
 	if header.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 {

@@ -12,3 +12,10 @@ type Queue interface {
 	Flush() error
 	Close() error
 }
+
+// BatchReader is a Queue that can read one batch while earlier ones are processed.
+type BatchReader interface {
+	// ReadBatch is ReadPackets, but the packets are valid until the next call with bufferIndex.
+	// hasSegments means that some were cut from one large frame.
+	ReadBatch(bufferIndex int, mayWait bool) (packets [][]byte, hasSegments bool, err error)
+}

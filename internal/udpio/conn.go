@@ -20,7 +20,7 @@ const (
 	maxBufferCount = 128
 	// targetReadSize is how many bytes one read should return, so that a batch stays in the L2 cache
 	// and expedited messages wait for little other work.
-	targetReadSize = 256 << 10
+	targetReadSize = 128 << 10
 	// minClockStep is above the usual time between the wall and monotonic readings of time.Now.
 	minClockStep = 200 * time.Microsecond
 )
@@ -39,12 +39,12 @@ type socketConn struct {
 	// idleWriter outlives garbage collections, which empty writerPool.
 	idleWriter atomic.Pointer[mmsg.Writer]
 
-	batchBuffers
-	// retained is the zero value until the first RetainBatch.
-	retained     batchBuffers
+	// batchBuffers is the selected one of bufferSets.
+	*batchBuffers
+	bufferSets   []*batchBuffers
 	queues       []queueState // by socket
 	hasBacklog   bool         // a socket may have more messages than the last Receive read
-	needsBuffers bool         // and the number of buffers was the limit
+	hasPending   bool         // the last Receive did not return all that it read
 	lastWakeTime time.Time
 	// hasClockStepped means that queued messages may have timestamps from before a step of the wall clock.
 	hasClockStepped bool
@@ -54,11 +54,15 @@ type batchBuffers struct {
 	reader      *mmsg.Reader
 	messages    []Message
 	bufferCount int
+	// needsBuffers means that bufferCount limited the last batch.
+	needsBuffers bool
+	// These hold the messages from the mailbox, and those that were read for an earlier batch.
+	mailboxStorage, pendingStorage, spareStorage []byte
 }
 
 func newSocketConn(group *socketGroup, workerIndex int) *socketConn {
 	conn := &socketConn{group: group, workerIndex: workerIndex, lastWakeTime: time.Now()}
-	conn.allocateBuffers(minBufferCount * len(group.options.Addresses))
+	conn.SelectBuffers(0)
 	return conn
 }
 
@@ -71,17 +75,21 @@ func (c *socketConn) allocateBuffers(bufferCount int) {
 	c.messages = make([]Message, 0, bufferCount)
 }
 
-func (c *socketConn) RetainBatch() {
-	c.batchBuffers, c.retained = c.retained, c.batchBuffers
-	if c.reader == nil {
-		c.allocateBuffers(minBufferCount * len(c.group.addresses))
+func (c *socketConn) SelectBuffers(index int) {
+	for index >= len(c.bufferSets) {
+		c.batchBuffers = &batchBuffers{}
+		c.bufferSets = append(c.bufferSets, c.batchBuffers)
+		c.allocateBuffers(minBufferCount * len(c.group.options.Addresses))
 	}
-	c.mailbox.retainMessages()
+	c.batchBuffers = c.bufferSets[index]
 }
 
 func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if c.needsBuffers && c.bufferCount < maxBufferCount {
 		c.allocateBuffers(2 * c.bufferCount)
+	}
+	if c.hasPending {
+		timeout = 0
 	}
 	if interval := c.group.options.WakeInterval; interval > 0 && timeout > 0 && !c.hasBacklog {
 		delay := max(interval-time.Since(c.lastWakeTime), 0)
@@ -96,13 +104,16 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	clockStep := time.Duration(now.UnixNano()-c.lastWakeTime.UnixNano()) - now.Sub(c.lastWakeTime)
 	c.hasClockStepped = clockStep.Abs() > minClockStep || c.hasClockStepped && c.hasBacklog
 	c.lastWakeTime, c.hasBacklog, c.needsBuffers = now, false, false
+	ordinaryQueues := c.queues[len(c.sockets)-len(c.group.addresses):]
+	c.pendingStorage, c.spareStorage = retainPending(c.spareStorage[:0], ordinaryQueues), c.pendingStorage
 	c.reader.Reset()
-	c.messages = c.mailbox.takeMessages(c.messages[:0])
+	c.messages, c.mailboxStorage = c.mailbox.takeMessages(c.messages[:0], c.mailboxStorage)
 	// Expedited sockets go first. A few buffers are reserved, so that a flood cannot starve the others.
 	expeditedCount, _ := slices.BinarySearch(readyIndexes, len(c.sockets)-len(c.group.addresses))
 	if err := cmp.Or(c.readSockets(readyIndexes[:expeditedCount], len(c.group.addresses)), c.readSockets(readyIndexes[expeditedCount:], 0)); err != nil {
 		return nil, err
 	}
+	c.messages, c.hasPending = mergePending(c.messages, ordinaryQueues)
 	// Ages that left out the time spent reading would lengthen every path into a busy node.
 	batchSize, readEndTime := 0, time.Now()
 	for index := range c.messages {
@@ -124,7 +135,10 @@ func (c *socketConn) readSockets(socketIndexes []int, reservedCount int) (err er
 
 func (c *socketConn) readSocket(socketIndex, bufferCount int) error {
 	queue, addressIndex := &c.queues[socketIndex], socketIndex%len(c.group.addresses)
-	maxCount := min(bufferCount, targetReadSize/max(queue.meanSize, 1))
+	maxCount := min(bufferCount, targetReadSize/max(queue.meanSize, 1)) - len(queue.pending)
+	if queue.hasBacklog = maxCount <= 0; queue.hasBacklog {
+		return nil
+	}
 	received, err := c.reader.Read(c.sockets[socketIndex], maxCount)
 	for queue.isExpedited && len(received) > 0 && queue.isStale(c.lastWakeTime, c.computeAge(c.lastWakeTime, received[len(received)-1].ReceiveTime), len(received) < maxCount) {
 		c.mailbox.overflowCount.Add(uint64(len(received)))
@@ -134,18 +148,21 @@ func (c *socketConn) readSocket(socketIndex, bufferCount int) error {
 	if len(received) == 0 {
 		return err
 	}
-	hasBacklog := len(received) == maxCount
-	c.hasBacklog, c.needsBuffers = c.hasBacklog || hasBacklog, c.needsBuffers || len(received) == bufferCount
+	queue.hasBacklog = len(received) == maxCount
+	c.hasBacklog, c.needsBuffers = c.hasBacklog || queue.hasBacklog, c.needsBuffers || len(received) == bufferCount
 	if cache := c.group.sourceCaches[addressIndex]; cache != nil {
 		cache.recordMessages(received)
 	}
-	totalSize := 0
+	totalSize, destination := 0, &queue.pending
+	if queue.isExpedited {
+		destination = &c.messages
+	}
 	for index := range received {
 		message := &received[index]
 		totalSize += len(message.Data)
-		c.dispatchMessage(Message{
+		c.dispatchMessage(destination, Message{
 			Data: message.Data, SegmentSize: max(message.SegmentSize, 1), Remote: message.Remote,
-			AddressIndex: addressIndex, HasBacklog: hasBacklog, receiveTime: message.ReceiveTime,
+			AddressIndex: addressIndex, HasBacklog: queue.hasBacklog, receiveTime: message.ReceiveTime,
 		})
 	}
 	queue.meanSize = totalSize / len(received)
@@ -159,21 +176,21 @@ func (c *socketConn) computeAge(now time.Time, receiveTime int64) time.Duration 
 	return time.Duration(max(now.UnixNano()-receiveTime, 0))
 }
 
-// dispatchMessage adds message to the batch. If a middlebox has rewritten TTLs, GRO may have merged
+// dispatchMessage adds message to destination. If a middlebox has rewritten TTLs, GRO may have merged
 // lanes of several workers into it. Their datagrams then go to those workers' mailboxes.
-func (c *socketConn) dispatchMessage(message Message) {
+func (c *socketConn) dispatchMessage(destination *[]Message, message Message) {
 	conns := c.group.conns
 	isMixed := false
 	for offset := 0; offset < len(message.Data) && len(conns) > 1; offset += message.SegmentSize {
 		isMixed = isMixed || SelectWorker(message.Data[offset:], len(conns)) != c.workerIndex
 	}
 	if !isMixed {
-		c.messages = append(c.messages, message)
+		*destination = append(*destination, message)
 		return
 	}
 	for message.Data = range slices.Chunk(message.Data, message.SegmentSize) {
 		if owner := conns[SelectWorker(message.Data, len(conns))]; owner == c {
-			c.messages = append(c.messages, message)
+			*destination = append(*destination, message)
 		} else {
 			owner.mailbox.putMessage(message)
 			owner.Wake()

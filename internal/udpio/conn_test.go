@@ -113,8 +113,8 @@ func TestEachLaneReachesItsWorker(t *testing.T) {
 	}
 	checkWorkers()
 	for _, worker := range workers {
-		mailbox := &worker.(*socketConn).mailbox
-		require.Zero(t, cap(mailbox.storage)+cap(mailbox.takenStorage), "the kernel's steering differs from SelectWorker")
+		conn := worker.(*socketConn)
+		require.Zero(t, cap(conn.mailbox.storage)+cap(conn.mailboxStorage), "the kernel's steering differs from SelectWorker")
 	}
 	require.Zero(t, sender.Send([]Message{{Data: mixedTrain, SegmentSize: 100, Remote: remote}}))
 	checkWorkers()
@@ -131,7 +131,7 @@ func TestRetainedBatchSurvivesNextReceive(t *testing.T) {
 			} else {
 				sendDatagram(t, sender, receiver.LocalAddresses()[0], []byte{value + 1})
 			}
-			receiver.RetainBatch()
+			receiver.SelectBuffers(int(value % 2))
 			var messages []Message
 			for deadline := time.Now().Add(testTimeout); len(messages) == 0 && time.Now().Before(deadline); {
 				messages, _ = receiver.Receive(time.Second)
@@ -173,7 +173,10 @@ func TestExpeditedDatagramPassesOverflowingSocket(t *testing.T) {
 }
 
 func TestAgeIncludesTimeInKernel(t *testing.T) {
-	conn := openConns(t, Options{}, loopbackIPv4)[0]
+	waitForTimestamps(t, openConns(t, Options{}, loopbackIPv4)[0])
+}
+
+func waitForTimestamps(t *testing.T, conn Conn) {
 	// The kernel turns timestamps on asynchronously when the first socket asks for them.
 	require.Eventually(t, func() bool {
 		start := time.Now()

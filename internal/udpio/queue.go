@@ -12,6 +12,11 @@ const (
 // queueState is what a Conn knows of the kernel's queue of one socket.
 type queueState struct {
 	isExpedited bool
+	// hasBacklog means that the socket may have more messages than the last Receive read.
+	hasBacklog bool
+	// pending has been read from a socket that is not expedited. Receive has returned the first mergedCount.
+	pending     []Message
+	mergedCount int
 	// meanSize is that of the messages of the last read.
 	meanSize int
 	// delayedSince is zero while messages wait less than maxExpeditedDelay.

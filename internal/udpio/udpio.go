@@ -32,7 +32,7 @@ type Conn interface {
 	// Receive waits for messages until timeout passes or Wake is called, and returns expedited
 	// messages first. They are valid, and writable, until the next call. A timeout of 0 polls.
 	// It may return early without a message.
-	// Only one goroutine may call it. The error is net.ErrClosed after Close.
+	// Only one goroutine may call it at a time. The error is net.ErrClosed after Close.
 	Receive(timeout time.Duration) ([]Message, error)
 	// Send transmits messages without blocking and returns how many of them failed. A failure
 	// does not affect the other messages. Any goroutine may call it.
@@ -47,11 +47,11 @@ type Conn interface {
 	Close() error
 }
 
-// BatchRetainer is a Conn that can receive one batch while the previous one is processed.
-type BatchRetainer interface {
-	// RetainBatch keeps the messages of the last Receive valid until it is called again. It must
-	// not run concurrently with Receive.
-	RetainBatch()
+// BufferSelector is a Conn that can receive one batch while earlier ones are processed.
+type BufferSelector interface {
+	// SelectBuffers makes Receive use the set of buffers with index. Its messages are then valid until
+	// the next Receive with that set. It must not run concurrently with Receive.
+	SelectBuffers(index int)
 }
 
 // Options describes the sockets of a node.

@@ -116,6 +116,11 @@ func (h Header) Encode(datagram []byte) {
 	binary.BigEndian.PutUint32(datagram[12:], uint32(h.SendTime))
 }
 
+// Follows reports whether h is the header of the next datagram in the lane of previous.
+func (h *Header) Follows(previous *Header) bool {
+	return h.Counter == previous.Counter+1 && h.Session == previous.Session && h.Provider == previous.Provider && h.Lane == previous.Lane
+}
+
 // ParseHeader returns the header of a DatagramData and the bytes between it and the tag.
 func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
 	if len(datagram) < HeaderSize+TagSize || ParseDatagramType(datagram) != DatagramData {

@@ -55,11 +55,54 @@ func ParseRecord(body []byte) (recordType RecordType, value, rest []byte, ok boo
 	if len(body) < RecordHeaderSize {
 		return 0, nil, nil, false
 	}
-	end := RecordHeaderSize + int(binary.BigEndian.Uint16(body)&MaxRecordValueSize)
+	end := parseRecordSize(body)
 	if end > len(body) {
 		return 0, nil, nil, false
 	}
 	return parseRecordType(body), body[RecordHeaderSize:end], body[end:], true
+}
+
+// AppendAuthenticatedBytes appends the bytes of a datagram body that the next PoP acts on: all but
+// padding and most of each sealed payload. Each record's header says how many of its bytes follow.
+func AppendAuthenticatedBytes(buffer, body []byte) []byte {
+	for len(body) > 0 {
+		recordType, value, rest, ok := ParseRecord(body)
+		size := RecordHeaderSize + len(value)
+		switch {
+		case !ok || recordType == RecordPadding:
+			return buffer
+		case recordType == RecordTail || recordType == RecordLoadTest:
+			size = RecordHeaderSize
+		case recordType == RecordHead:
+			size = min(size, RecordHeaderSize+MinHeadSize)
+		case recordType == RecordRouted && len(value) > routeFlagsOffset:
+			size = min(size, RecordHeaderSize+RouteHeaderSize(RouteHeader(value).SegmentCount()))
+		}
+		buffer, body = append(buffer, body[:size]...), rest
+	}
+	return buffer
+}
+
+// CutHead returns the value of the RecordHead that ends a datagram body, if any, and what precedes it.
+func CutHead(body []byte) (before, head []byte) {
+	for remaining := body; ; {
+		recordType, value, rest, ok := ParseRecord(remaining)
+		if !ok || recordType == RecordHead {
+			return body[:len(body)-len(remaining)], value
+		}
+		remaining = rest
+	}
+}
+
+// IsSplitRecord reports whether head starts a record of size bytes that may be split. Between PoPs
+// no tag covers a tail, so a record that the next PoP acts on must stay whole.
+func IsSplitRecord(head []byte, size int) bool {
+	const splitTypes = 1<<RecordRouted | 1<<RecordLoadTest | 1<<RecordPacket | 1<<RecordMessage
+	return len(head) >= RecordHeaderSize && uint32(splitTypes)>>parseRecordType(head)&1 != 0 && parseRecordSize(head) == size
+}
+
+func parseRecordSize(record []byte) int {
+	return RecordHeaderSize + int(binary.BigEndian.Uint16(record)&MaxRecordValueSize)
 }
 
 func parseRecordType(record []byte) RecordType {

@@ -161,6 +161,18 @@ func (h RouteHeader) Segments() SegmentList {
 	return list
 }
 
+// HasRepeatedPoP is h.Segments().HasRepeatedPoP() without the copies, which took 5% of transit.
+func (h RouteHeader) HasRepeatedPoP() bool {
+	for index := 1; index < h.SegmentCount(); index++ {
+		for earlier := range index {
+			if h.Segment(earlier).PoP() == h.Segment(index).PoP() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // PayloadID returns the key and nonce selector of the payload.
 func (h RouteHeader) PayloadID() PayloadID {
 	return PayloadID{Counter: getUint48(h[routeCounterOffset:]), Key: h[routeKeyOffset], Lane: Lane(h[routeLaneOffset])}

@@ -1,0 +1,73 @@
+package session
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// Protection says what a datagram's key does to its records.
+type Protection bool
+
+const (
+	// Authenticated leaves the records readable. PoPs use it, because payloads are already sealed.
+	Authenticated Protection = false
+	// Encrypted also hides the records.
+	Encrypted Protection = true
+)
+
+// Scratch holds the temporary data of one goroutine that seals or verifies. Local variables would
+// escape to the heap through the cipher's interface.
+type Scratch struct {
+	nonce   nonce
+	summary []byte
+}
+
+// summaryPadding fills the last group of 8 blocks, which GCM hashes faster than a few single ones.
+var summaryPadding [128]byte
+
+// splitDatagram returns the associated data of datagram, and the part that ends with its tag.
+//
+// Between PoPs the tag covers all that the next PoP acts on. Of sealed payloads, which the egress
+// authenticates, it covers only a checksum, so that corruption counts as loss on the path where it
+// happens and transit still pays no cipher cost per byte (journal/record-splitting.md).
+func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associated, sealed []byte) {
+	if protection == Encrypted {
+		return datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
+	}
+	tagOffset := len(datagram) - wire.TagSize
+	summary := append(s.summary[:0], datagram[:wire.HeaderSize]...)
+	summary = binary.BigEndian.AppendUint16(summary, uint16(len(datagram)))
+	summary = binary.BigEndian.AppendUint32(summary, crc32.ChecksumIEEE(datagram[:tagOffset]))
+	summary = wire.AppendAuthenticatedBytes(summary, datagram[wire.HeaderSize:tagOffset])
+	s.summary = append(summary, summaryPadding[:-len(summary)&(len(summaryPadding)-1)]...)
+	return s.summary, datagram[tagOffset:]
+}
+
+// ReserveCounters sets the session index and the counter in the header of the first of count
+// datagrams. Only the owner of header.Lane may call it.
+func (s *Session) ReserveCounters(header *wire.Header, count int) {
+	header.Session, header.Counter = s.Remote.Index, s.outbound.getKey(uint8(header.Provider), header.Lane).takeCounters(count)
+}
+
+// SealDatagram writes header and the tag around the records in datagram. Each reserved counter
+// must be used only once. It takes no lock, so the datagrams of one lane can be sealed in parallel.
+func (s *Session) SealDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) {
+	header.Encode(datagram)
+	associated, sealed := scratch.splitDatagram(protection, datagram)
+	s.outbound.getKey(uint8(header.Provider), header.Lane).seal(scratch.nonce.encode(0, header.Counter), associated, sealed)
+}
+
+// VerifyDatagram authenticates datagram, whose parsed header is given, and decrypts it in place.
+// It takes no lock, and does not detect a replay.
+func (s *Session) VerifyDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) bool {
+	associated, sealed := scratch.splitDatagram(protection, datagram)
+	return s.inbound.getKey(uint8(header.Provider), header.Lane).open(scratch.nonce.encode(0, header.Counter), associated, sealed)
+}
+
+// AcceptDatagram rejects a replay of a datagram that VerifyDatagram has passed. missingCount is
+// that of Window.Accept.
+func (s *Session) AcceptDatagram(header wire.Header) (missingCount int, err error) {
+	return s.inbound.getKey(uint8(header.Provider), header.Lane).acceptCounter(header.Counter)
+}
