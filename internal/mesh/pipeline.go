@@ -22,8 +22,8 @@ const (
 	// batches. Runners poll instead of waiting, because a wake-up takes as long as a batch.
 	loadInterval  = 4 * time.Millisecond
 	loadPerRunner = loadInterval / 2
-	// maxSpinCount outlasts one step of a batch, which is shorter than parking and waking a thread.
-	maxSpinCount = 1 << 19
+	// maxSpinTime outlasts one step of a batch. A runner parks only if the one before it is not running.
+	maxSpinTime = 300 * time.Microsecond
 )
 
 // BatchKind describes the result of a read.
@@ -60,8 +60,9 @@ func (s *sequencer) lock(ticket uint64, waitTime *time.Duration) {
 	if s.current.Load() == ticket {
 		return
 	}
-	defer func(start time.Time) { *waitTime += time.Since(start) }(time.Now())
-	for range maxSpinCount {
+	start := time.Now()
+	defer func() { *waitTime += time.Since(start) }()
+	for time.Since(start) < maxSpinTime {
 		if s.current.Load() == ticket {
 			return
 		}
