@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// guardUtilization leaves room under 85% for the padding of load tests, which is not counted.
-	guardUtilization = 0.825
+	// guardUtilization includes the padding of load tests.
+	guardUtilization = 0.838
 	// guardBurst absorbs batching. It adds nothing to the rate of a sustained overload.
 	guardBurst = 20 * time.Millisecond
 )
@@ -28,6 +28,8 @@ const (
 type Node struct {
 	ports      [wire.MaxProviders]port
 	nextPollAt atomic.Int64
+	// exemptionTimes is indexed by flow label.
+	exemptionTimes [1024]atomic.Int64
 
 	// mutex guards the rest of Node and every outbound, apart from atomic fields.
 	mutex       sync.Mutex
@@ -65,13 +67,30 @@ type Sender interface {
 	HandleCapacityChange()
 }
 
+// guard counts all traffic, and polices bulk.
+type guard struct{ qos.Bucket }
+
+// getBurst varies by at least two packets as tolerance goes from 0 to 1. With a fixed threshold, a
+// slight overload of periodic flows would drop the same flow every time.
+func (g *guard) getBurst(tolerance float64) time.Duration {
+	return guardBurst*3/4 + time.Duration(tolerance*float64(max(guardBurst/2, g.GetDrainTime(2*wire.UnderlayMTU))))
+}
+
+func (g *guard) admitsPacket(now time.Duration, tolerance float64) bool {
+	backlog := g.GetBacklog(now)
+	return backlog == 0 || backlog <= g.getBurst(tolerance)
+}
+
+func (g *guard) addBytes(now time.Duration, wireBytes int) {
+	g.AddBytes(now, wireBytes, 3*g.getBurst(1))
+}
+
 // outbound is the sending end of a path or port.
 type outbound struct {
-	guard qos.Bucket
-	// sentBytes excludes padding.
-	sentBytes atomic.Uint64
-	load      loadMeter
-	estimate  estimate
+	resource
+	guard guard
+	// sentBytes excludes paddedBytes.
+	sentBytes, paddedBytes atomic.Uint64
 }
 
 // NewPeer returns a peer whose paths have no capacity yet.
@@ -92,32 +111,40 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 	for provider := range wire.ProviderID(wire.MaxProviders) {
 		port, portBps := &n.ports[provider], getCapacity(nil, provider)
 		port.outbound.estimate.declaredBps = portBps
-		port.outbound.updateGuard()
+		port.outbound.updateGuard(n.updatedAt)
 		port.inbound.mutex.Lock()
 		port.inbound.estimate.declaredBps = portBps
 		port.inbound.mutex.Unlock()
 		for _, peer := range peers {
 			peer.paths[provider].outbound.estimate.declaredBps = getCapacity(peer, provider)
-			peer.paths[provider].outbound.updateGuard()
+			peer.paths[provider].outbound.updateGuard(n.updatedAt)
 		}
 	}
 }
 
-func (o *outbound) updateGuard() { o.guard.SetRate(o.estimate.getCapacity() * guardUtilization) }
+func (o *outbound) updateGuard(now time.Duration) { o.guard.SetRate(o.getLimit(now)) }
+
+func (o *outbound) updateLoad(now, elapsed time.Duration) {
+	o.updateRates(now, elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
+	o.updateGuard(now)
+}
 
 // RecordSend counts bytes of any class that were sent to peer.
 func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderID, wireBytes int) {
-	sent := &peer.paths[provider].outbound
+	sent, port := &peer.paths[provider].outbound, &n.ports[provider].outbound
+	port.sendLog.addBytes(getTestPhase(wire.NewTimestamp(now)), wireBytes)
 	if paddingBytes := min(sent.paddingBytes.Load(), int64(wireBytes)); paddingBytes > 0 {
 		sent.paddingBytes.Add(-paddingBytes)
+		sent.paddedBytes.Add(uint64(paddingBytes))
+		port.paddedBytes.Add(uint64(paddingBytes))
 		wireBytes -= int(paddingBytes)
 	}
-	for _, resource := range [...]*outbound{&sent.outbound, &n.ports[provider].outbound.outbound} {
-		resource.sentBytes.Add(uint64(wireBytes))
-		resource.guard.AddBytes(now, wireBytes, 4*guardBurst)
+	for _, link := range [...]*outbound{&sent.outbound, &port.outbound} {
+		link.sentBytes.Add(uint64(wireBytes))
+		link.guard.addBytes(now, wireBytes)
 	}
 	if sent.hasAllowance(now) {
-		sent.allowance.AddBytes(now, wireBytes, 4*guardBurst)
+		sent.allowance.addBytes(now, wireBytes)
 	}
 }
 
@@ -125,11 +152,26 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 // controller has reserved no room at the peer's port for unplanned traffic, so that must also be
 // within the allowance that the peer gives.
 func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) bool {
+	return n.admitsPacket(now, peer, provider, isPlanned, rand.Float64())
+}
+
+// ExemptsPacket may admit a packet that AdmitsBulk has refused. Each flow gets priority for a few
+// packets a second, so that a slow flow has no outage while most bulk is dropped.
+func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
+	const interval, tolerance = time.Second, 2.5
+	exemptedAt := &n.exemptionTimes[flowLabel%uint32(len(n.exemptionTimes))]
+	// The random part keeps the first of two periodic flows with the same index from always winning.
+	if now-time.Duration(exemptedAt.Load()) < interval/2+rand.N(interval) || !n.admitsPacket(now, peer, provider, isPlanned, tolerance) {
+		return false
+	}
+	exemptedAt.Store(int64(now))
+	return true
+}
+
+func (n *Node) admitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, tolerance float64) bool {
 	sent := &peer.paths[provider].outbound
-	// With a fixed threshold, a slight overload of periodic flows would drop the same flow every time.
-	burst := guardBurst*3/4 + rand.N(guardBurst/2)
-	return sent.guard.GetBacklog(now) <= burst && n.ports[provider].outbound.guard.GetBacklog(now) <= burst &&
-		(isPlanned && !sent.mustBackOff.Load() || !sent.hasAllowance(now) || sent.allowance.GetBacklog(now) <= burst)
+	return sent.guard.admitsPacket(now, tolerance) && n.ports[provider].outbound.guard.admitsPacket(now, tolerance) &&
+		(isPlanned && !sent.mustBackOff.Load() || !sent.hasAllowance(now) || sent.allowance.admitsPacket(now, tolerance))
 }
 
 // GetPathCapacity returns the measured capacity of the path to peer, or 0 if it is as declared.

@@ -9,19 +9,40 @@ import (
 // sample describes datagrams that arrived together.
 type sample struct {
 	arrivedAt time.Duration
-	// queueDelay is the delay above the path's base delay. sharedDelay is the part of it that the
-	// latest datagram from another peer on the same port had too.
-	queueDelay, sharedDelay time.Duration
+	// queueDelay is the delay above the path's base delay.
+	queueDelay time.Duration
+	sharing
 	wireBytes, paddingBytes int
 	missingCount            int
 }
+
+// countDelayingBytes returns the bytes whose transmission is part of queueDelay, because the base
+// delay is that of a probe.
+func (s *sample) countDelayingBytes() int {
+	const maxProbeBytes = 150
+	return max(min(s.wireBytes, wire.UnderlayMTU)-maxProbeBytes, 0)
+}
+
+// sharing compares the delay of datagrams with that of a datagram from another peer, which arrived
+// at the same port just before. It is zero without such a datagram.
+type sharing struct{ comparedDelay, sharedDelay time.Duration }
+
+func (s *sharing) addSharing(other sharing) {
+	s.comparedDelay += other.comparedDelay
+	s.sharedDelay += other.sharedDelay
+}
+
+// isPortQueue reports whether the queue was at the receiver's port, which all peers share.
+func (s *sharing) isPortQueue() bool { return 5*s.sharedDelay > 2*s.comparedDelay }
+
+func (s *sharing) isPathQueue() bool { return s.comparedDelay > 0 && !s.isPortQueue() }
 
 // period accumulates consecutive samples.
 type period struct {
 	firstAt, lastAt           time.Duration
 	byteCount                 int
 	sampleCount, missingCount int
-	queueSum, sharedSum       time.Duration
+	sharing
 }
 
 func (p *period) addSample(s *sample) {
@@ -32,16 +53,12 @@ func (p *period) addSample(s *sample) {
 	}
 	p.lastAt = max(p.lastAt, s.arrivedAt)
 	p.missingCount += s.missingCount
-	p.queueSum += s.queueDelay
-	p.sharedSum += s.sharedDelay
+	p.addSharing(s.sharing)
 }
 
 func (p *period) getDuration() time.Duration { return p.lastAt - p.firstAt }
 
 func (p *period) getRate() float64 { return 8 * float64(p.byteCount) / p.getDuration().Seconds() }
-
-// isPortQueue reports whether the queue was at the receiver's port, which all peers share.
-func (p *period) isPortQueue() bool { return 5*p.sharedSum > 2*p.queueSum }
 
 const (
 	// An overload is a queue that stays above busyDelay for minOverloadDuration and reaches overloadDelay.
@@ -96,7 +113,9 @@ const (
 	testDuration   = 50 * time.Millisecond
 	// The delay at each end of a test is the minimum over testEdge.
 	testEdge = 10 * time.Millisecond
-	// minDelayGrowth is what a load of 86% causes.
+	// The samples within sharingWindow of a test's end say where its queue is.
+	sharingWindow = 25 * time.Millisecond
+	// minDelayGrowth is what a test causes at 104% of the capacity.
 	minDelayGrowth = 2 * time.Millisecond
 )
 
@@ -110,6 +129,9 @@ type testDetector struct {
 	// number identifies the test that is running or next.
 	number               wire.Timestamp
 	startDelay, endDelay time.Duration
+	endPhase             time.Duration
+	endBytes             int
+	bound                boundMeter
 	// wander is the delay above the base before recent tests. Jitter that keeps the order of a dense
 	// stream changes the delay slowly, so a jitterMeter misses it.
 	wander           time.Duration
@@ -118,22 +140,27 @@ type testDetector struct {
 
 type testResult struct {
 	period
-	growth   time.Duration
-	hasQueue bool
+	growth, endPhase, endDelay time.Duration
+	endBytes                   int
+	boundBps                   float64
+	hasQueue                   bool
 }
 
 // addSample returns the result of a test once it has ended. clock is when the sample would have
 // passed the test's clock without queueing, and jitter the mean change of delay between samples.
-func (d *testDetector) addSample(s *sample, clock wire.Timestamp, jitter time.Duration) (result testResult, found bool) {
+func (d *testDetector) addSample(s *sample, clock wire.Timestamp, jitter time.Duration, loadBps float64) (result testResult, found bool) {
 	const numberMask = 1<<(32-testPeriodBits) - 1
-	number := (clock - wire.NewTimestamp(testDuration)) >> testPeriodBits
+	number := (clock - wire.NewTimestamp(testDuration+sharingWindow)) >> testPeriodBits
 	if (number+1)&numberMask == d.number { // Overtaken by a later sample.
 		return result, false
 	}
 	if number != d.number {
 		growth := d.endDelay - d.startDelay
 		d.wander = max(d.startDelay, min(d.wander, busyDelay)*3/4)
-		result = testResult{d.period, growth, growth > minDelayGrowth+2*max(jitter, d.wander)}
+		result = testResult{
+			period: d.period, growth: growth, endPhase: d.endPhase, endDelay: d.endDelay, endBytes: d.endBytes,
+			boundBps: max(d.bound.boundBps, loadBps), hasQueue: growth > minDelayGrowth+2*max(jitter, 2*d.wander),
+		}
 		found = d.hasStart && d.hasEnd && d.getDuration() > testDuration*2/3 && d.getRate() > minCapacityBps*confirmationFactor
 		*d = testDetector{number: number, wander: d.wander}
 	}
@@ -141,17 +168,47 @@ func (d *testDetector) addSample(s *sample, clock wire.Timestamp, jitter time.Du
 	if phase < testDuration {
 		d.period.addSample(s)
 	}
+	isStart := phase > testPeriod-testEdge || phase < testEdge
+	if isStart || phase < testDuration {
+		d.bound.addSample(s, isStart, loadBps*testBoost)
+	}
 	switch {
-	case phase > testPeriod-testEdge || phase < testEdge:
+	case isStart:
 		if !d.hasStart || s.queueDelay < d.startDelay {
 			d.hasStart, d.startDelay = true, s.queueDelay
 		}
-	case phase < testDuration-testEdge:
-		d.queueSum, d.sharedSum = 0, 0 // Only the end says where the queue is.
-	case phase < testDuration && (!d.hasEnd || s.queueDelay < d.endDelay):
-		d.hasEnd, d.endDelay = true, s.queueDelay
+	case phase < testDuration-sharingWindow:
+		d.sharing = sharing{}
+	case phase >= testDuration && phase < testDuration+sharingWindow:
+		d.addSharing(s.sharing)
+	case phase >= testDuration-testEdge && phase < testDuration && (!d.hasEnd || s.queueDelay < d.endDelay):
+		d.hasEnd, d.endDelay, d.endPhase, d.endBytes = true, s.queueDelay, phase, s.countDelayingBytes()
 	}
 	return result, found
+}
+
+// boundMeter finds a lower bound of the capacity. All that arrives after one datagram has crossed
+// the link since the earliest time at which that datagram could have arrived.
+type boundMeter struct {
+	period
+	firstDelay time.Duration
+	boundBps   float64
+}
+
+// addSample restarts the period if canStart is set and its rate so far is under expectedBps.
+func (m *boundMeter) addSample(s *sample, canStart bool, expectedBps float64) {
+	if s.arrivedAt < m.firstAt {
+		return
+	}
+	m.period.addSample(s)
+	bitCount, duration := 8*float64(m.byteCount), m.getDuration()+m.firstDelay
+	if m.sampleCount == 1 || canStart && bitCount < expectedBps*(duration-s.queueDelay).Seconds() {
+		*m = boundMeter{firstDelay: s.queueDelay}
+		m.period.addSample(s)
+		m.byteCount = min(s.countDelayingBytes(), int(expectedBps/8*s.queueDelay.Seconds()))
+	} else if duration > testDuration*2/3 {
+		m.boundBps = max(m.boundBps, bitCount/duration.Seconds())
+	}
 }
 
 // jitterMeter is the mean difference in delay between consecutive samples, as in RTP.

@@ -1,7 +1,6 @@
 package capacity
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -11,19 +10,19 @@ const (
 	minCapacityBps = 500e3
 	// A rate within this factor of the assumed capacity confirms it.
 	confirmationFactor = 0.96
-	// safetyFactor makes an error more likely to waste capacity than to break the limit.
-	safetyFactor = 0.99
-	// recoveryFactor times a measured capacity, carried twice without a queue, ends the measurement.
+	// A lower bound within this factor of the declared capacity confirms it.
+	healthyFactor = 0.98
+	// recoveryFactor times a measured capacity, carried twice in a row, ends the measurement.
 	recoveryFactor = 1.08
 )
 
 // estimate is the capacity of one path, or of one direction of a port.
 type estimate struct {
 	declaredBps float64
-	// measuredBps is 0 unless the capacity is lower than declared. It follows smoothedBps with a
-	// dead band, so that it causes few epochs.
-	measuredBps, smoothedBps float64
-	isRising                 bool
+	// measuredBps is 0 unless the capacity is lower than declared.
+	measuredBps float64
+	isRising    bool
+	history     testHistory
 }
 
 // testHistory holds the rates of consecutive load tests that built a queue.
@@ -44,38 +43,50 @@ func (e *estimate) getCapacity() float64 {
 }
 
 // recordOverload takes the rate of a standing queue, and reports whether the estimate changed.
+// Planned traffic cannot overload a link with nearly its assumed capacity, so such a rate is noise.
 func (e *estimate) recordOverload(rateBps float64) bool {
-	if rateBps = max(rateBps, minCapacityBps); rateBps > e.getCapacity()*confirmationFactor {
+	const maxOverloadFraction = 0.9
+	return e.lowerTo(rateBps, maxOverloadFraction)
+}
+
+// lowerTo does nothing, and returns false, if rateBps is over maxFraction of the assumed capacity.
+func (e *estimate) lowerTo(rateBps, maxFraction float64) bool {
+	if rateBps = max(rateBps, minCapacityBps); rateBps > e.getCapacity()*maxFraction {
 		return false
 	}
-	e.measuredBps, e.smoothedBps, e.isRising = rateBps*safetyFactor, rateBps*safetyFactor, false
+	e.measuredBps, e.isRising = rateBps, false
 	return true
 }
 
-// recordPass first raises the estimate a little, in case it was only too low. Returning to the
-// declared capacity at once would then cause another overload.
-func (e *estimate) recordPass(rateBps float64) bool {
-	if !e.isReduced() || rateBps < e.measuredBps*recoveryFactor {
+// raiseTo follows a lower bound of the capacity, and reports whether the estimate changed. One large
+// rise may only correct an error, so that the declared capacity would cause another overload.
+func (e *estimate) raiseTo(boundBps float64) bool {
+	const minGain = 1.005 // A smaller one is not worth an epoch.
+	if !e.isReduced() || boundBps < e.measuredBps*minGain {
 		return false
 	}
-	if e.measuredBps *= recoveryFactor; e.isRising || e.measuredBps*recoveryOvershoot > e.declaredBps {
+	wasRising := e.isRising
+	e.isRising = boundBps > e.measuredBps*recoveryFactor
+	if e.measuredBps = boundBps; wasRising && e.isRising || boundBps > e.declaredBps*healthyFactor {
 		e.measuredBps = 0
 	}
-	e.smoothedBps, e.isRising = e.measuredBps, e.isReduced()
 	return true
 }
 
 // recordTest takes the result of a load test, and reports whether the estimate changed. Noise can
-// only add delay, so one test without a queue is proof, while one with a queue must repeat.
-func (e *estimate) recordTest(history *testHistory, rateBps float64, hasQueue bool) bool {
-	const maxSpread, smoothing, deadBand = 1.1, 0.3, 0.012
-	// A test that overshoots the estimate and arrives at about that rate was limited by it.
-	isLimited := e.isReduced() && rateBps > e.measuredBps && rateBps < e.measuredBps/confirmationFactor/safetyFactor
-	if !hasQueue && !isLimited {
+// only add delay, so one test can raise the estimate, while one with a queue must repeat.
+func (e *estimate) recordTest(rateBps, boundBps float64, hasQueue, canReduce bool) bool {
+	const maxSpread = 1.1
+	history := &e.history
+	if e.raiseTo(min(boundBps, rateBps)) {
+		*history = testHistory{}
+		return true
+	}
+	if !hasQueue {
 		if history.hasMiss = !history.hasMiss; !history.hasMiss || history.count == 0 {
 			*history = testHistory{}
 		}
-		return e.recordPass(rateBps)
+		return false
 	}
 	e.isRising = false
 	history.ratesBps[history.count%len(history.ratesBps)] = rateBps
@@ -84,34 +95,31 @@ func (e *estimate) recordTest(history *testHistory, rateBps float64, hasQueue bo
 	if slices.Sort(sorted[:]); history.count < len(sorted) || sorted[2] > sorted[0]*maxSpread {
 		return false
 	}
-	if !e.isReduced() || sorted[2] < e.measuredBps*confirmationFactor {
-		return e.recordOverload(sorted[1])
-	}
-	if sorted[0] > e.declaredBps*confirmationFactor { // The test overshoots even the restored capacity.
+	if e.isReduced() && sorted[0] > e.declaredBps*confirmationFactor { // The test overshoots even the restored capacity.
 		e.measuredBps = 0
 		return true
 	}
-	e.smoothedBps += (max(sorted[1], minCapacityBps)*safetyFactor - e.smoothedBps) * smoothing
-	if math.Abs(e.smoothedBps-e.measuredBps) < e.measuredBps*deadBand {
-		return false
-	}
-	e.measuredBps = e.smoothedBps
-	return true
+	return canReduce && sorted[2] < e.getCapacity()*confirmationFactor && e.lowerTo(sorted[1], confirmationFactor)
 }
 
-// loadMeter turns a byte count into the rates of the last few updates.
+// loadMeter turns a byte count into the rates of the updates of the last second.
 type loadMeter struct {
 	byteCount uint64
-	ratesBps  [3]float64 // Newest first.
+	ratesBps  [4]float64 // Newest first.
 }
 
 func (m *loadMeter) update(byteCount uint64, elapsed time.Duration) {
-	m.ratesBps = [...]float64{max(8*float64(int64(byteCount-m.byteCount))/elapsed.Seconds(), 0), m.ratesBps[0], m.ratesBps[1]}
+	m.ratesBps = [...]float64{max(8*float64(int64(byteCount-m.byteCount))/elapsed.Seconds(), 0), m.ratesBps[0], m.ratesBps[1], m.ratesBps[2]}
 	m.byteCount = byteCount
 }
 
 func (m *loadMeter) getRate() float64 { return m.ratesBps[0] }
 
-func (m *loadMeter) getMean() float64 { return (m.ratesBps[0] + m.ratesBps[1] + m.ratesBps[2]) / 3 }
+func (m *loadMeter) getMean() float64 {
+	return (m.ratesBps[0] + m.ratesBps[1] + m.ratesBps[2] + m.ratesBps[3]) / 4
+}
+
+// getSustained discounts a single high rate, and follows a fall at once.
+func (m *loadMeter) getSustained() float64 { return min(m.getRate(), m.getMean()) }
 
 func (m *loadMeter) getPeak() float64 { return slices.Max(m.ratesBps[:]) }

@@ -13,34 +13,30 @@ const (
 	baseWindow = time.Second
 	// shorterDelay is the fall of a steady base delay that suggests another fiber.
 	shorterDelay = 3 * time.Millisecond
-	// allowanceUtilization is the load from which an inbound port sends allowances.
-	allowanceUtilization = 0.4
-	// backoffUtilization is the load from which the allowances bind planned traffic too.
-	backoffUtilization = 0.828
+	// backoffDuration is how long allowances bind planned traffic after the port was at its limit.
+	backoffDuration = 2 * time.Second
 	// idleRetention is how long a port keeps a measurement without the load to test it again.
 	idleRetention = 10 * time.Second
 )
 
 // inbound is the receiving end of a path or port.
 type inbound struct {
-	// receivedBytes excludes padding.
-	receivedBytes uint64
-	load          loadMeter
-	jitter        jitterMeter
-	overloads     overloadDetector
+	// receivedBytes excludes paddedBytes.
+	receivedBytes, paddedBytes uint64
+	jitter                     jitterMeter
+	overloads                  overloadDetector
 }
 
 func (i *inbound) addSample(s *sample) {
 	i.receivedBytes += uint64(s.wireBytes - s.paddingBytes)
+	i.paddedBytes += uint64(s.paddingBytes)
 	i.jitter.addSample(s)
-}
-
-func (i *inbound) updateLoad(elapsed time.Duration) {
-	i.load.update(i.receivedBytes, elapsed)
 }
 
 type inboundPath struct {
 	inbound
+	load         loadMeter
+	allowanceBps float64
 	// tests is indexed by wire.FeedbackSenderTest and wire.FeedbackReceiverTest.
 	tests [2]testDetector
 	// rawMinima holds the current and the previous baseWindow.
@@ -54,12 +50,10 @@ type inboundPort struct {
 	// mutex also guards the port's inbound paths.
 	mutex sync.Mutex
 	inbound
-	test     testDetector
-	history  testHistory
-	estimate estimate
-	busyAt   time.Duration
-	// latest holds the last sample, and the last one from another peer.
-	latest [2]peerSample
+	resource
+	test                 testDetector
+	busyAt, backoffUntil time.Duration
+	previous             peerSample
 }
 
 type peerSample struct {
@@ -102,25 +96,20 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, paddingByt
 	excess, isReset := state.updateBaseDelay(s.arrivedAt, wire.NewTimestamp(s.arrivedAt)-header.SendTime)
 	// A peer that has restarted has forgotten what it had measured.
 	if -excess > shorterDelay+8*state.jitter.mean || isReset && wasReduced {
-		feedback = append(feedback, port.newFeedback(received, wire.FeedbackBurstRequest, 0))
+		feedback = append(feedback, port.newFeedback(s.arrivedAt, received, wire.FeedbackBurstRequest, 0))
 	}
 	s.queueDelay = max(excess, 0)
-	s.sharedDelay = port.findSharedDelay(peer, &s)
+	s.sharing = port.compareDelay(peer, &s)
 	clocks := [2]wire.Timestamp{wire.FeedbackSenderTest: header.SendTime, wire.FeedbackReceiverTest: header.SendTime + state.getBaseDelay()}
 	hasChanged := port.measurePort(&s, clocks[wire.FeedbackReceiverTest])
 
 	state.addSample(&s)
 	if overload, found := state.overloads.addSample(&s, true); found && !overload.isPortQueue() {
-		feedback = append(feedback, port.newFeedback(received, wire.FeedbackOverload, overload.getRate()))
+		feedback = append(feedback, port.newFeedback(s.arrivedAt, received, wire.FeedbackOverload, overload.getRate()))
 	}
 	for kind, clock := range clocks {
-		if result, found := state.tests[kind].addSample(&s, clock, state.jitter.mean); found && (!result.hasQueue || !result.isPortQueue()) {
-			message := port.newFeedback(received, wire.FeedbackKind(kind), result.getRate())
-			message.GrowthMicros, message.HasQueue = int32(result.growth.Microseconds()), result.hasQueue
-			feedback = append(feedback, message)
-			if result.hasQueue {
-				state.queuedAt = s.arrivedAt
-			}
+		if result, found := state.tests[kind].addSample(&s, clock, state.jitter.mean, state.load.getSustained()); found {
+			feedback = append(feedback, port.newTestFeedback(s.arrivedAt, received, wire.FeedbackKind(kind), &result))
 		}
 	}
 	port.mutex.Unlock()
@@ -133,24 +122,37 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, paddingByt
 	}
 }
 
-func (p *inboundPort) newFeedback(received *path, kind wire.FeedbackKind, rateBps float64) wire.LoadFeedback {
+func (p *inboundPort) newFeedback(now time.Duration, received *path, kind wire.FeedbackKind, rateBps float64) wire.LoadFeedback {
 	return wire.LoadFeedback{
-		Kind: kind, Provider: received.provider, HasReducedPort: p.estimate.isReduced(),
+		Kind: kind, Provider: received.provider,
+		NeedsOvershoot: p.needsOvershoot(now), OvershootPercent: uint8(100 * p.getOvershootBoost()),
 		RateKbps: uint32(rateBps / 1e3), RawDelay: received.inbound.getBaseDelay(),
 	}
 }
 
-// findSharedDelay relies on heartbeats, which bring a datagram from another peer every 20 ms.
-func (p *inboundPort) findSharedDelay(peer *Peer, s *sample) time.Duration {
+// newTestFeedback leaves out a queue at this port. The sender needs the growth in its own test
+// regardless, to compare it with that of its other paths.
+func (p *inboundPort) newTestFeedback(now time.Duration, received *path, kind wire.FeedbackKind, result *testResult) wire.LoadFeedback {
+	feedback := p.newFeedback(now, received, kind, result.getRate())
+	feedback.BoundKbps, feedback.EndBytes = uint32(result.boundBps/1e3), uint16(result.endBytes)
+	feedback.EndPhaseMicros, feedback.EndDelayMicros = uint32(result.endPhase.Microseconds()), uint32(result.endDelay.Microseconds())
+	if kind == wire.FeedbackSenderTest || !result.isPortQueue() {
+		feedback.GrowthMicros = int32(result.growth.Microseconds())
+	}
+	if feedback.HasQueue = result.hasQueue && !result.isPortQueue(); feedback.HasQueue {
+		received.inbound.queuedAt = now
+	}
+	return feedback
+}
+
+// compareDelay relies on heartbeats, which bring a datagram from another peer about every 20 ms.
+func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 	const maxAge = 100 * time.Millisecond
-	if p.latest[0].peer != peer {
-		p.latest[1] = p.latest[0]
+	previous := p.previous
+	if p.previous = (peerSample{peer, s.arrivedAt, s.queueDelay}); previous.peer == peer || s.arrivedAt-previous.arrivedAt > maxAge {
+		return sharing{}
 	}
-	p.latest[0] = peerSample{peer, s.arrivedAt, s.queueDelay}
-	if s.arrivedAt-p.latest[1].arrivedAt > maxAge {
-		return 0
-	}
-	return min(p.latest[1].queueDelay, s.queueDelay)
+	return sharing{s.queueDelay, min(previous.queueDelay, s.queueDelay)}
 }
 
 func (p *inboundPort) measurePort(s *sample, clock wire.Timestamp) (hasChanged bool) {
@@ -158,8 +160,16 @@ func (p *inboundPort) measurePort(s *sample, clock wire.Timestamp) (hasChanged b
 	if overload, found := p.overloads.addSample(s, false); found && overload.isPortQueue() {
 		hasChanged, p.busyAt = p.estimate.recordOverload(overload.getRate()), s.arrivedAt
 	}
-	if result, found := p.test.addSample(s, clock, p.jitter.mean); found && (!result.hasQueue || result.isPortQueue()) {
-		hasChanged = p.estimate.recordTest(&p.history, result.getRate(), result.hasQueue) || hasChanged
+	result, found := p.test.addSample(s, clock, p.jitter.mean, p.load.getSustained())
+	if !found {
+		return hasChanged
+	}
+	if result.isPathQueue() {
+		result.growth = 0
+	}
+	p.recordBound(s.arrivedAt, result.boundBps, result.growth)
+	if !result.hasQueue || result.isPortQueue() {
+		hasChanged = p.estimate.recordTest(result.getRate(), result.boundBps, result.hasQueue, p.proof.isLimiting(s.arrivedAt)) || hasChanged
 	}
 	return hasChanged
 }
@@ -169,34 +179,63 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 	port := &n.ports[provider].inbound
 	port.mutex.Lock()
 	defer port.mutex.Unlock()
-	port.updateLoad(elapsed)
+	port.updateRates(now, elapsed, port.receivedBytes, port.paddedBytes)
 	var loaded []*path
 	for _, peer := range n.peers {
 		received := &peer.paths[provider]
-		if received.inbound.updateLoad(elapsed); received.inbound.load.getPeak() > minCapacityBps/4 {
+		if received.inbound.load.update(received.inbound.receivedBytes, elapsed); received.inbound.load.getPeak() > n.getMinLoad(&port.resource) {
 			loaded = append(loaded, received)
 		}
 	}
-	loadBps, capacityBps := port.load.getRate(), port.estimate.getCapacity()
-	if loadBps*recoveryBoost > capacityBps*recoveryFactor {
+	capacityBps := port.estimate.getCapacity()
+	if port.load.getRate()*maxBoost > capacityBps*recoveryFactor {
 		port.busyAt = now
 	} else if port.estimate.isReduced() && now-port.busyAt > idleRetention {
 		port.estimate.measuredBps, output.hasChanged = 0, true
 	}
-	if port.load.getPeak() < capacityBps*allowanceUtilization {
-		return
+	if port.isBusy() || port.proof.isLimiting(now) {
+		port.divideLimit(now, loaded, output)
 	}
-	spareBps, kind := capacityBps*guardUtilization-loadBps, wire.FeedbackAllowance
-	if min(loadBps, port.load.getMean()) > capacityBps*backoffUtilization { // One update is too noisy.
-		kind = wire.FeedbackBackoff
+}
+
+// getMinLoad returns the load under which a path is left out of a busy port's tests and allowances.
+// Such paths are at most a quarter of the port, and on most ports carry only probes.
+func (n *Node) getMinLoad(port *resource) float64 {
+	return min(minCapacityBps, port.estimate.getCapacity()/float64(len(n.peers))) / 4
+}
+
+// divideLimit gives each loaded path an allowance.
+func (p *inboundPort) divideLimit(now time.Duration, loaded []*path, output *actions) {
+	const bindingFactor, steadyFactor, usedFraction = 0.995, 0.9, 0.8
+	limitBps, kind := p.getLimit(now), wire.FeedbackAllowance
+	if p.load.getSustained() > limitBps || p.proof.isLimiting(now) || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
+		p.backoffUntil = now + backoffDuration
+	}
+	getLoad := (*loadMeter).getRate
+	if now < p.backoffUntil {
+		if kind = wire.FeedbackBackoff; p.load.getSustained() > limitBps*steadyFactor {
+			getLoad = (*loadMeter).getMean // It is slower, but has less noise.
+		}
+	}
+	spareBps, loadedBps, limitedCount := limitBps-getLoad(&p.load), 1.0, 0
+	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.allowanceBps*usedFraction }
+	for _, received := range loaded {
+		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
+			limitedCount++
+		}
 	}
 	for _, received := range loaded {
-		// An allowance takes effect an update and a round trip late, so it grows by only half of the spare rate.
-		rateBps := received.inbound.load.getRate()
-		allowanceBps := rateBps + spareBps/float64(2*len(loaded))
-		if spareBps < 0 { // Any one path may carry all of the unplanned traffic.
-			allowanceBps = max(rateBps+spareBps, rateBps*2/3)
+		state := &received.inbound
+		switch pathBps := getLoad(&state.load); {
+		case kind == wire.FeedbackBackoff && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
+			state.allowanceBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
+		case kind == wire.FeedbackBackoff && isLimited(state):
+			state.allowanceBps = pathBps + spareBps/float64(limitedCount)
+		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
+			state.allowanceBps = max(pathBps+spareBps, pathBps*2/3)
+		default: // An allowance takes effect an update and a round trip late, so it grows by only half of the spare rate.
+			state.allowanceBps = pathBps + spareBps/float64(2*len(loaded))
 		}
-		output.feedback = append(output.feedback, pendingFeedback{received.peer, port.newFeedback(received, kind, allowanceBps)})
+		output.feedback = append(output.feedback, pendingFeedback{received.peer, p.newFeedback(now, received, kind, state.allowanceBps)})
 	}
 }

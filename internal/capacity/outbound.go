@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -20,21 +19,19 @@ type outboundPath struct {
 	outbound
 	// paddingBytes have been handed to the Sender and not yet seen by RecordSend.
 	paddingBytes atomic.Int64
-	allowance    qos.Bucket
+	allowance    guard
 	allowanceEnd atomic.Int64
 	mustBackOff  atomic.Bool
 
 	// These are from the latest feedback, which came at feedbackAt.
-	allowanceBps   float64
-	feedbackAt     time.Duration
-	rawDelay       wire.Timestamp
-	hasReducedPort bool
+	allowanceBps       float64
+	feedbackAt         time.Duration
+	rawDelay           wire.Timestamp
+	needsPortOvershoot bool
+	portOvershootBoost float64
 
 	// tests is indexed by wire.FeedbackSenderTest and wire.FeedbackReceiverTest.
-	tests [2]struct {
-		padder
-		history testHistory
-	}
+	tests   [2]padder
 	burst   padder
 	burstAt time.Duration
 	// senderTest is the result of the last test, until the results of all paths are judged together.
@@ -45,7 +42,7 @@ type outboundPath struct {
 
 type outboundPort struct {
 	outbound
-	history testHistory
+	sendLog sendLog
 	// isConfirmed is set once a load test has agreed with a reduced estimate.
 	isConfirmed bool
 }
@@ -69,10 +66,13 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	state, port, rateBps := &sent.outbound, &n.ports[sent.provider].outbound, float64(feedback.RateKbps)*1e3
-	state.feedbackAt, state.rawDelay, state.hasReducedPort = now, feedback.RawDelay, feedback.HasReducedPort
+	state.feedbackAt, state.rawDelay = now, feedback.RawDelay
+	state.needsPortOvershoot, state.portOvershootBoost = feedback.NeedsOvershoot, float64(feedback.OvershootPercent)/100
 	switch feedback.Kind {
 	case wire.FeedbackAllowance, wire.FeedbackBackoff:
-		state.mustBackOff.Store(feedback.Kind == wire.FeedbackBackoff)
+		if isBackoff := feedback.Kind == wire.FeedbackBackoff; !state.mustBackOff.Swap(isBackoff) && isBackoff {
+			state.allowance.Reset() // Planned traffic was free to exceed it.
+		}
 		state.allowanceBps = rateBps
 		state.allowance.SetRate(rateBps)
 		state.allowanceEnd.Store(int64(now + allowanceLifetime))
@@ -81,9 +81,10 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	case wire.FeedbackSenderTest:
 		state.senderTest = feedback
 	case wire.FeedbackReceiverTest:
-		test := &state.tests[feedback.Kind]
+		test, boundBps := &state.tests[feedback.Kind], float64(feedback.BoundKbps)*1e3
+		state.recordBound(now, boundBps, time.Duration(feedback.GrowthMicros)*time.Microsecond)
 		if !feedback.HasQueue || !port.isFullAt(port.load.getRate()+test.rateBps) {
-			hasChanged = state.estimate.recordTest(&test.history, rateBps, feedback.HasQueue)
+			hasChanged = state.estimate.recordTest(rateBps, boundBps, feedback.HasQueue, state.proof.isLimiting(now))
 		}
 	case wire.FeedbackOverload:
 		// Without load of its own, the path has only seen the queue of another.
@@ -94,8 +95,8 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 			hasChanged = n.checkPortOverload(now, sent.provider) || hasChanged
 		}
 	}
-	state.updateGuard()
-	port.updateGuard()
+	state.updateGuard(now)
+	port.updateGuard(now)
 	return hasChanged
 }
 
@@ -115,55 +116,73 @@ func (n *Node) checkPortOverload(now time.Duration, provider wire.ProviderID) (h
 	return pathCount > 1 && sentBps > portBps/2 && port.estimate.recordOverload(portBps*deliveredBps/sentBps)
 }
 
-// sumSenderTest returns the rate of a port during its test, or 0 without a result. isShared is set
-// if the other paths saw much of the delay growth of the worst one.
-func (n *Node) sumSenderTest(provider wire.ProviderID) (totalBps float64, hasQueue, isShared bool) {
-	resultCount, growthSum, maxGrowth := 0, 0, 0
+// portTestResult combines the results of all paths in the test of an outbound port.
+type portTestResult struct {
+	pathCount         int
+	rateBps, boundBps float64
+	meanGrowth        time.Duration
+	// isShared is set if the other paths saw much of the delay growth of the worst one.
+	hasQueue, isShared bool
+}
+
+func (n *Node) takeSenderTest(provider wire.ProviderID) (sum portTestResult) {
+	var growthSum, maxGrowth time.Duration
+	port, unansweredBps := &n.ports[provider].outbound, 0.0
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
-		result := state.senderTest
+		result, paddingBps := state.senderTest, state.tests[wire.FeedbackSenderTest].usedBps
+		state.senderTest, state.tests[wire.FeedbackSenderTest].usedBps = wire.LoadFeedback{}, 0
 		if result.RateKbps == 0 {
-			totalBps += state.load.getRate()
+			sum.rateBps += state.load.getRate()
+			if paddingBps > minCapacityBps { // That much gets a result unless the path is down.
+				unansweredBps += paddingBps
+			} else {
+				sum.rateBps += paddingBps
+			}
 			continue
 		}
-		resultCount++
-		totalBps += float64(result.RateKbps) * 1e3
-		growthSum, maxGrowth = growthSum+int(result.GrowthMicros), max(maxGrowth, int(result.GrowthMicros))
-		hasQueue = hasQueue || result.HasQueue
+		sum.pathCount++
+		sum.rateBps += float64(result.RateKbps) * 1e3
+		sum.boundBps = max(sum.boundBps, port.sendLog.computeBound(&result))
+		sum.hasQueue = sum.hasQueue || result.HasQueue
+		growth := time.Duration(result.GrowthMicros) * time.Microsecond
+		growthSum, maxGrowth = growthSum+growth, max(maxGrowth, growth)
 	}
-	if resultCount == 0 {
-		return 0, false, false
+	if port.sendLog.reset(); sum.boundBps == 0 { // No result came before the log was reset.
+		return portTestResult{}
 	}
+	// The log includes bytes that were lost. The sum of the paths' rates does not, but is less exact.
+	const rateTolerance = 1.1
+	sum.boundBps = min(max(sum.boundBps-unansweredBps, port.load.getSustained()), sum.rateBps*rateTolerance)
+	sum.meanGrowth = growthSum / time.Duration(sum.pathCount)
 	// The mean of several paths has less noise than any one of them.
-	hasQueue = hasQueue || resultCount > 2 && time.Duration(growthSum/resultCount)*time.Microsecond > 2*minDelayGrowth
-	return totalBps, hasQueue, resultCount > 1 && 5*(growthSum-maxGrowth) > 2*maxGrowth*(resultCount-1)
+	sum.hasQueue = sum.hasQueue || sum.pathCount > 2 && sum.meanGrowth > 2*minDelayGrowth
+	sum.isShared = sum.pathCount > 1 && 5*(growthSum-maxGrowth) > 2*maxGrowth*time.Duration(sum.pathCount-1)
+	return sum
 }
 
 // evaluateSenderTest attributes the queues of the test in which all paths of a port were padded at once.
-func (n *Node) evaluateSenderTest(provider wire.ProviderID) (hasChanged bool) {
-	port := &n.ports[provider].outbound
-	totalBps, hasQueue, isShared := n.sumSenderTest(provider)
-	if totalBps == 0 {
+func (n *Node) evaluateSenderTest(now time.Duration, provider wire.ProviderID) (hasChanged bool) {
+	port, sum := &n.ports[provider].outbound, n.takeSenderTest(provider)
+	if sum.pathCount == 0 {
 		return false
 	}
-	isPortQueue := hasQueue && isShared
-	isExplained := isPortQueue || port.isFullAt(totalBps)
-	if isPortQueue || !hasQueue {
-		hasChanged = port.estimate.recordTest(&port.history, totalBps, isPortQueue)
-		port.updateGuard()
+	if !sum.isShared && (sum.pathCount > 1 || len(n.peers) == 1) { // The path's own proof covers it.
+		sum.meanGrowth = 0
 	}
+	port.recordBound(now, sum.boundBps, sum.meanGrowth)
+	isPortQueue := sum.hasQueue && sum.isShared
+	if isPortQueue || !sum.hasQueue {
+		hasChanged = port.estimate.recordTest(sum.rateBps, sum.boundBps, isPortQueue, port.proof.isLimiting(now))
+	}
+	port.updateGuard(now)
 	wasConfirmed := port.isConfirmed
-	port.isConfirmed = port.estimate.isReduced() && (wasConfirmed || isPortQueue)
-	for _, peer := range n.peers {
-		state := &peer.paths[provider].outbound
-		if port.isConfirmed && !wasConfirmed { // The port's queue may have been blamed on the path.
-			state.estimate.measuredBps, state.tests[wire.FeedbackReceiverTest].history, hasChanged = 0, testHistory{}, true
-		}
-		if result := state.senderTest; result.RateKbps > 0 && (!result.HasQueue || !isExplained) {
-			hasChanged = state.estimate.recordTest(&state.tests[result.Kind].history, float64(result.RateKbps)*1e3, result.HasQueue) || hasChanged
-		}
-		state.updateGuard()
-		state.senderTest = wire.LoadFeedback{}
+	if port.isConfirmed = port.estimate.isReduced() && (wasConfirmed || isPortQueue); wasConfirmed || !port.isConfirmed {
+		return hasChanged
 	}
-	return hasChanged
+	for _, peer := range n.peers { // The port's queue may have been blamed on its paths.
+		pathEstimate := &peer.paths[provider].outbound.estimate
+		*pathEstimate = estimate{declaredBps: pathEstimate.declaredBps}
+	}
+	return true
 }

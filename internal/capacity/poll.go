@@ -16,9 +16,10 @@ const (
 
 	// testBoost takes a fully planned link to its capacity, so a test of a healthy one builds no queue.
 	testBoost = 1 / route.TargetUtilization
-	// recoveryOvershoot times a measured capacity is sent to find out whether the cut has ended.
-	recoveryOvershoot = 1.15
-	recoveryBoost     = testBoost * recoveryOvershoot
+	// overshootFactor times a capacity that is reduced or unproven is sent to measure it, but at
+	// most maxBoost times the load.
+	overshootFactor = 1.13
+	maxBoost        = 1.7
 
 	// A burst tests a path that has become faster, before traffic moves to it. A trickle follows
 	// until burstLifetime, so that the receiver sees the queue end.
@@ -36,7 +37,8 @@ func estimateWireBytes(byteCount int) int {
 
 // padder paces the padding of one test.
 type padder struct {
-	rateBps float64
+	// rateBps is for the next test, and usedBps was that of the last one.
+	rateBps, usedBps float64
 	// sentUntil is the time up to which padding has been sent.
 	sentUntil time.Duration
 }
@@ -49,7 +51,7 @@ func (p *padder) takeBytes(now, phase, duration time.Duration) int {
 	const minChunkBits = 8 * 300 // Less would be mostly headers.
 	step := min(max(time.Duration(minChunkBits/p.rateBps*float64(time.Second)), paddingInterval), maxCatchUp)
 	start, end := max(p.sentUntil, now-min(phase, maxCatchUp)), now+min(step, duration-phase)
-	p.sentUntil = end
+	p.sentUntil, p.usedBps = end, p.rateBps
 	return int(p.rateBps / 8 * (end - start).Seconds())
 }
 
@@ -113,32 +115,39 @@ func (n *Node) runTimers(now time.Duration, output *actions) (nextPollAt time.Du
 // updateOutbound measures the load of one port and its paths, and sets the rates of their tests.
 func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port := &n.ports[provider].outbound
-	port.load.update(port.sentBytes.Load(), elapsed)
+	port.updateLoad(now, elapsed)
 	if getTestPhase(wire.NewTimestamp(now)) > feedbackTime {
-		output.hasChanged = n.evaluateSenderTest(provider) || output.hasChanged
+		output.hasChanged = n.evaluateSenderTest(now, provider) || output.hasChanged
 	}
-	portSpareBps := max(port.estimate.getCapacity()-port.load.getRate(), 0)
+	boost, targetBps, minTestedBps := testBoost, port.estimate.getCapacity(), minCapacityBps
+	if port.needsOvershoot(now) {
+		boost, targetBps = maxBoost, targetBps*overshootFactor
+	}
+	if port.isBusy() {
+		minTestedBps = n.getMinLoad(&port.resource)
+	}
+	portSpareBps := max(targetBps-port.load.getRate(), 0)
 	// One unloaded path joins the test. If it sees a queue too, the queue is at the port.
 	witnessBps := 0.0
-	if port.load.getRate() > 4*minCapacityBps && slices.ContainsFunc(n.peers, func(peer *Peer) bool {
+	if (port.load.getRate() > 4*minCapacityBps || port.estimate.isReduced()) && slices.ContainsFunc(n.peers, func(peer *Peer) bool {
 		return peer.paths[provider].outbound.load.getRate() <= minCapacityBps
 	}) {
-		witnessBps = minCapacityBps * recoveryOvershoot
+		witnessBps = 1.4 * minCapacityBps // It must exceed minCapacityBps behind a queue too.
 		portSpareBps = max(portSpareBps-witnessBps, 0)
 	}
 	// Paths with spare capacity add extraBps to the test of a reduced port.
-	extraBps := port.estimate.measuredBps*recoveryOvershoot - min(port.load.getRate()*testBoost, port.estimate.getCapacity())
+	extraBps := port.estimate.measuredBps*overshootFactor - min(port.load.getRate()*boost, targetBps)
 	for index := range n.peers {
 		sent := &n.peers[(index+int(now/testPeriod))%len(n.peers)].paths[provider] // Rotate past dead peers.
 		state := &sent.outbound
-		state.load.update(state.sentBytes.Load(), elapsed)
+		state.updateLoad(now, elapsed)
 		loadBps := state.load.getRate()
 		spareBps := max(state.estimate.getCapacity()-loadBps, 0)
 		senderBps, receiverBps := 0.0, state.computeReceiverTestRate(now, port)
-		if loadBps > minCapacityBps {
-			senderBps = min(loadBps*(testBoost-1), spareBps, portSpareBps*loadBps/port.load.getRate())
-		} else if spareBps > witnessBps {
+		if loadBps <= minCapacityBps && witnessBps > 0 && spareBps > witnessBps {
 			senderBps, witnessBps = witnessBps, 0
+		} else if loadBps > minTestedBps {
+			senderBps = min(loadBps*(boost-1), spareBps, portSpareBps*loadBps/port.load.getRate())
 		}
 		if addedBps := min(extraBps, spareBps-senderBps); addedBps > 0 {
 			senderBps, extraBps = senderBps+addedBps, extraBps-addedBps
@@ -159,10 +168,15 @@ func (p *outboundPath) computeReceiverTestRate(now time.Duration, port *outbound
 	loadBps, targetBps, portBps := p.load.getRate(), 0.0, port.estimate.getCapacity()
 	switch {
 	case p.estimate.isReduced():
-		targetBps, portBps = p.estimate.measuredBps*recoveryOvershoot, portBps*recoveryOvershoot
+		targetBps, portBps = p.estimate.measuredBps*overshootFactor, portBps*overshootFactor
+		if p.needsPortOvershoot {
+			targetBps = min(targetBps, loadBps*p.portOvershootBoost)
+		}
 	case loadBps <= minCapacityBps && !p.hasAllowance(now):
-	case p.hasReducedPort:
-		targetBps = min(loadBps*recoveryBoost, p.estimate.declaredBps)
+	case p.proof.needsOvershoot(now):
+		targetBps, portBps = loadBps*min(p.getOvershootBoost(), p.portOvershootBoost), portBps*overshootFactor
+	case p.needsPortOvershoot:
+		targetBps, portBps = min(loadBps*p.portOvershootBoost, p.estimate.declaredBps), portBps*overshootFactor
 	default:
 		targetBps = min(loadBps*testBoost, p.estimate.declaredBps)
 	}

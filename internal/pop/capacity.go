@@ -33,8 +33,12 @@ func (n *Node) configureCapacities(next *snapshot) {
 
 // admitsPacket enforces the utilization limit on the hop that header has been given.
 func (w *worker) admitsPacket(next *neighbor, header wire.RouteHeader, hop mesh.Hop) bool {
-	return header.Service() != wire.ServiceBulk || !hop.IsTraffic ||
-		w.node.capacity.AdmitsBulk(w.Now(), next.capacity, hop.Provider, hop.Provider == header.Segment(header.Index()).Provider())
+	if header.Service() != wire.ServiceBulk || !hop.IsTraffic {
+		return true
+	}
+	isPlanned := hop.Provider == header.Segment(header.Index()).Provider()
+	return w.node.capacity.AdmitsBulk(w.Now(), next.capacity, hop.Provider, isPlanned) ||
+		w.node.capacity.ExemptsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel())
 }
 
 // RecordSend implements mesh.BackboneHandler.

@@ -24,14 +24,22 @@ func (b *Bucket) SetRate(bitsPerSecond float64) {
 	b.nanosecondsPerByte.Store(math.Float64bits(8e9 / max(bitsPerSecond, minRateBps)))
 }
 
+// Reset discards the backlog.
+func (b *Bucket) Reset() { b.emptyAt.Store(0) }
+
 // GetBacklog returns how long the bucket needs to drain.
 func (b *Bucket) GetBacklog(now time.Duration) time.Duration {
 	return max(time.Duration(b.emptyAt.Load())-now, 0)
 }
 
+// GetDrainTime returns how long byteCount takes to drain.
+func (b *Bucket) GetDrainTime(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount)*math.Float64frombits(b.nanosecondsPerByte.Load()) + 0.5)
+}
+
 // AddBytes adds byteCount, unless the backlog exceeds maxBacklog. It reports whether it did.
 func (b *Bucket) AddBytes(now time.Duration, byteCount int, maxBacklog time.Duration) bool {
-	duration := int64(float64(byteCount)*math.Float64frombits(b.nanosecondsPerByte.Load()) + 0.5)
+	duration := int64(b.GetDrainTime(byteCount))
 	for {
 		emptyAt := b.emptyAt.Load()
 		if time.Duration(emptyAt)-now > maxBacklog {

@@ -8,9 +8,9 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// TargetUtilization is the load up to which routes are planned. The 4 points below the 85% limit
+// TargetUtilization is the load up to which routes are planned. The 4.5 points below the 85% limit
 // absorb load tests and errors in measured demand and capacity.
-const TargetUtilization = 0.81
+const TargetUtilization = 0.805
 
 // Table is one ingress PoP's part of an epoch. It is immutable once published.
 type Table struct {

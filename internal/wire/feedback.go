@@ -29,9 +29,17 @@ type LoadFeedback struct {
 	// cannot explain that.
 	GrowthMicros int32
 	HasQueue     bool
-	// HasReducedPort is set while the receiver's port is measured below its declared capacity.
-	HasReducedPort bool
-	RateKbps       uint32
+	// NeedsOvershoot is set while the capacity of the receiver's port is reduced or unproven. A test
+	// overshoots that port when all paths raise their load to OvershootPercent.
+	NeedsOvershoot   bool
+	OvershootPercent uint8
+	RateKbps         uint32
+	// BoundKbps is the lower bound of the path's capacity that a load test has shown.
+	BoundKbps uint32
+	// EndPhaseMicros is the offset in the test of the datagram that had the least queueing delay
+	// near its end, and EndDelayMicros that delay, which includes the transmission of EndBytes.
+	EndPhaseMicros, EndDelayMicros uint32
+	EndBytes                       uint16
 	// RawDelay is the base delay, including the offset between the two clocks.
 	RawDelay Timestamp
 }
