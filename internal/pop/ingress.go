@@ -130,7 +130,7 @@ func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet
 		copy(payload[wire.DestinationSize:], packet.data)
 		header.SetPayloadID(payloadID)
 		w.EndSealedRecord(keys)
-		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target); isDue {
+		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target, stamp.Service); isDue {
 			w.sendRequest(candidate.Segments, stamp.Service, probe)
 		}
 	}

@@ -76,7 +76,7 @@ func TestUnansweredProbesFailARouteAndAnOldReplyDoesNotRestoreIt(t *testing.T) {
 	f := newFixture()
 	target := f.selectCopies()[0].Target
 	f.now += sparseProbeDelay
-	firstProbe, isDue := f.RecordUse(f.now, target)
+	firstProbe, isDue := f.RecordUse(f.now, target, wire.ServiceExpedited)
 	require.True(t, isDue)
 
 	for probeCount, deadline := 1, f.now+time.Minute; probeCount <= maxUnansweredProbes && f.now < deadline; f.now += 10 * time.Millisecond {
@@ -150,4 +150,13 @@ func TestRouteOverAFailedLinkIsProbedLess(t *testing.T) {
 	}
 	assert.Equal(t, 15, countProbes(wire.PoPSet{}.Add(egress)))
 	assert.Equal(t, 2, countProbes(wire.PoPSet{}))
+}
+
+func TestSuspicionSparesOnlyRoutesWithCalls(t *testing.T) {
+	for service, expected := range map[wire.Service]wire.SegmentList{wire.ServiceExpedited: primary, wire.ServiceBulk: backup} {
+		f := newFixture()
+		f.RecordUse(f.now, f.selectCopies()[0].Target, service)
+		f.suspectPoP(f.now, primaryTransit)
+		assert.Equal(t, expected, f.selectCopies()[0].Segments)
+	}
 }

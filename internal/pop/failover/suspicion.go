@@ -28,7 +28,7 @@ func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
 	}
 	t.suspicions[pop] = suspicion{startedAt: now}
 	for _, target := range t.routes {
-		if target.containsPoP(pop) && getAge(&target.lastUsedAt, now) > busyDuration {
+		if target.containsPoP(pop) && getAge(&target.expeditedAt, now) > busyDuration {
 			t.lowerState(now, target, Unconfirmed)
 		}
 	}

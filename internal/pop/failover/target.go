@@ -24,7 +24,7 @@ const (
 	// holdDown is shorter than a path's, because it starts a probe interval and a round trip later.
 	holdDown = link.HoldDown / 2
 
-	// busyDuration is the packet spacing below which a route learns of a failure by its own notice.
+	// busyDuration is the spacing of expedited packets below which a route soon gets its own notice of a failure.
 	busyDuration = 100 * time.Millisecond
 	// A target is probed for probeRetention after traffic last needed it.
 	probeRetention  = 5 * time.Second
@@ -50,6 +50,7 @@ type Target struct {
 	// Forwarding reads and writes these without the Tracker's mutex.
 	state       atomic.Uint32
 	lastUsedAt  atomic.Int64
+	expeditedAt atomic.Int64
 	neededAt    atomic.Int64
 	nextProbeAt atomic.Int64
 	// loweredAt is when the state last fell. Replies to earlier probes say nothing.

@@ -231,12 +231,15 @@ func (t *Tracker) GetSiteState(now time.Duration, egress wire.PoPID, site wire.S
 }
 
 // RecordUse notes a packet on target, and returns the probe to send with it if one is due.
-func (t *Tracker) RecordUse(now time.Duration, target *Target) (wire.Probe, bool) {
+func (t *Tracker) RecordUse(now time.Duration, target *Target, service wire.Service) (wire.Probe, bool) {
 	var delay time.Duration
 	if getAge(&target.lastUsedAt, now) > sparseSpacing {
 		delay = sparseProbeDelay
 	}
 	refreshTime(&target.lastUsedAt, now)
+	if service == wire.ServiceExpedited {
+		refreshTime(&target.expeditedAt, now)
+	}
 	if getAge(&target.nextProbeAt, now) < delay {
 		return wire.Probe{}, false
 	}
