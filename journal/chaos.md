@@ -144,3 +144,21 @@ The script still failed: each replica's disk use grew from 5 to 14 MB, and its m
 retention from a leak. The soak now makes 450,000 writes, with the same limits on growth. A 21-minute run passed: memory reached
 450 MB after 8 minutes and ended there, with brief peaks of up to 580 MB, and disk use stayed under 42 MB. The full hour has not
 been repeated with that load or after the fixes.
+
+Reading the code then gave a bound for everything that grows:
+
+| What | Bound | At the hour's 125 writes a second |
+| --- | --- | --- |
+| Snapshot | 100,000 results and 200,000 audited changes | 22 MB from minute 17 |
+| Raft log | The snapshot, plus entries of up to its size or 16 MiB | 22 to 40 MB, compacted every 6.6 minutes |
+| A replica's memory | Those, the entries back to the previous snapshot, and 16 MiB of history | 435 MB from minute 24, and up to 553 MB at a compaction |
+| A PoP's configuration log | Its snapshot, plus 1.5 times that or 384 KiB | Under 1 MB |
+| Epoch log (off outside the lab) | 256 MiB | 2.7 MB on all replicas after 28 minutes |
+| Node logs, and the lab's evidence | None; the soak does not judge them | At most 140 kB a node after 28 minutes; 12 bytes a packet |
+
+One thing had no bound, the log's empty records ([dependency-review](dependency-review.md)). The script could also fail by chance:
+a compaction has two log files for a moment, about 62 MB against a limit of 51. It now waits 2 s if it sees the second file.
+
+The figures are from a 33-minute run at that rate, in which all 55 growth checks passed. That run says nothing about the promises.
+It ran at low priority beside compilers, was not `valid` (43 ms of lateness) and broke four of them. It also had seven elections
+without a fault in its first 6 minutes, and none in the other 27.
