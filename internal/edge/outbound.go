@@ -110,3 +110,12 @@ func (t *treatmentTable) applyHint(hint wire.FlowHint) {
 	}
 	t.byLabel[hint.FlowLabel] = hint.Treatment
 }
+
+// clearDiversions follows a change of the active PoP. The previous one's hints would divert flows back to it.
+func (t *treatmentTable) clearDiversions() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for label := range t.byLabel {
+		t.byLabel[label] &^= wire.TreatmentDiverted
+	}
+}

@@ -84,6 +84,7 @@ func (r *receiver) selectUplink() {
 	best := r.confirmSwitch(r.findBestUplink(nil))
 	r.node.standby.Store(r.findBestUplink(best))
 	if previous := r.node.active.Swap(best); previous != best && best != nil {
+		r.node.treatments.clearDiversions()
 		r.node.switchCount.Add(1)
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)
 	}

@@ -59,7 +59,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 	})
 	switch {
 	case !isOverdue:
-	case l.monitor.IsPortDown(current.provider) || state.isPeerPortDown:
+	case l.isPortDown(current):
 		// Checking each path of a failed port would cause a burst of probes across the whole backbone.
 		l.failPath(now, now, current, 0)
 	case isUrgent:

@@ -71,7 +71,12 @@ func (s Selection) IsNarrow(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionNarrowShift).Contains(provider)
 }
 
-func (l *Link) delivers(p *path) bool { return p.liveness.isAlive && !l.monitor.IsPortDown(p.provider) }
+func (l *Link) delivers(p *path) bool { return p.liveness.isAlive && !l.isPortDown(p) }
+
+// isPortDown reports whether the port at either end of p is known to be down.
+func (l *Link) isPortDown(p *path) bool {
+	return l.monitor.IsPortDown(p.provider) || p.liveness.isPeerPortDown
+}
 
 func (l *Link) getReleaseTime(p *path) time.Duration {
 	return max(p.liveness.damper.ReleaseTime(), l.peerDamper.ReleaseTime(), l.monitor.ports[p.provider].releaseAt.load())
@@ -81,7 +86,7 @@ func (l *Link) rankPath(now time.Duration, p *path) Quality {
 	switch {
 	case !p.liveness.isAlive:
 		return Down
-	case l.monitor.IsPortDown(p.provider) || p.liveness.isPeerPortDown:
+	case l.isPortDown(p):
 		return Suspect
 	}
 	return l.rankWorkingPath(now, p)
