@@ -70,6 +70,7 @@ func TestEachModifiedRecordHasItsViolation(t *testing.T) {
 		{"no recovery", "slow_recovery", func(r *record) { r.Arrivals = r.Arrivals[:1] }},
 		{"no delivery", "slow_recovery", func(r *record) { r.Arrivals = nil }},
 		{"loss in TCP", "broken_stream", func(r *record) { r.Plan.Flows[0].Class = "tcp" }},
+		{"loss in a drain", "lost_packet", func(r *record) { r.Plan.Events[0].NoLoss = true }},
 		{"old value", "lost_write", func(r *record) { r.Operations[6].Values = [2]int{2, 2} }},
 		{"write applied twice", "lost_write", func(r *record) { r.Operations[6].Values = [2]int{3, 3} }},
 		{"stale read", "stale_revision", func(r *record) { r.Operations[6] = buildOperation(outcomeRead, 3, 11, 12) }},
@@ -77,9 +78,7 @@ func TestEachModifiedRecordHasItsViolation(t *testing.T) {
 		{"refused value", "refused_write_visible", func(r *record) { r.Operations[4].Values = [2]int{4, 4} }},
 		{"minority answers", "answer_without_majority", func(r *record) { r.Operations[3] = buildOperation(outcomeRead, 2, 10, 7) }},
 		{"repeated PoP in a list", "loop", func(r *record) {
-			r.Hops = r.Hops[:1]
-			r.Hops[0].Segments[2] = 1<<4 | anyProvider
-			r.Hops[0].IsLowLatency = false
+			r.Hops[1].Packet, r.Hops[1].Segments[1] = "q", 1<<4|anyProvider
 		}},
 		{"second visit", "loop", func(r *record) { r.Hops = append(r.Hops, r.Hops[0]) }},
 		{"unlisted PoP", "off_route", func(r *record) { r.Hops[1].Receiver = 9 }},
@@ -89,6 +88,7 @@ func TestEachModifiedRecordHasItsViolation(t *testing.T) {
 		{"path over the limit", "utilization", func(r *record) { r.Loads[1].Bytes = 860_000 }},
 		{"no sender", "incomplete", func(r *record) { r.Senders = nil }},
 		{"no final read", "incomplete", func(r *record) { r.Operations = r.Operations[:6] }},
+		{"no stable end", "incomplete", func(r *record) { r.Plan.Events = append(r.Plan.Events, event{At: 19}) }},
 		{"no capture", "incomplete", func(r *record) { r.Hops = nil }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -44,6 +44,8 @@ func (c *checker) checkDelivery() {
 			if gaps := slices.Sorted(slices.Values(statistics.gaps[key])); len(gaps) > 0 {
 				c.printLine("%-28s %-8s lost %6d, flows with a gap %4d, gap p50/p99/max %d/%d/%d ms", e.Name, class, statistics.lostCounts[key],
 					len(gaps), gaps[len(gaps)/2].Milliseconds(), gaps[len(gaps)*99/100].Milliseconds(), gaps[len(gaps)-1].Milliseconds())
+			} else if lostCount := statistics.lostCounts[key]; lostCount > 0 {
+				c.printLine("%-28s %-8s lost %6d", e.Name, class, lostCount)
 			}
 		}
 	}
@@ -69,7 +71,12 @@ func (c *checker) checkSequences(s sender, arrivals []arrival, statistics delive
 			return
 		case copyCount == 0:
 			// A fault also loses packets that were sent shortly before it.
-			statistics.lostCounts[eventClass{c.findEvent(time.Duration(sequence)*f.getInterval() + time.Second/2), f.Class}]++
+			sendTime := time.Duration(sequence) * f.getInterval()
+			eventIndex := c.findEvent(sendTime + time.Second/2)
+			statistics.lostCounts[eventClass{eventIndex, f.Class}]++
+			if c.events[eventIndex].NoLoss {
+				c.addViolation("lost_packet", "%+v at %v, during %s", f, sendTime, c.events[eventIndex].Name)
+			}
 		}
 	}
 }

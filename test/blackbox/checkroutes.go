@@ -92,6 +92,9 @@ func (c *checker) checkStretch() {
 			}
 		}
 	}
+	if judgedCount == 0 {
+		c.addViolation("incomplete", "no low-latency packet was captured in a stable part of the last %v", maxGap)
+	}
 	c.printLine("highest stretch of %d packets: %.3f", judgedCount, worst)
 }
 

@@ -43,7 +43,7 @@ apply_backbone() {
 
 join_node() {
 	if [[ $1 == pop ]]; then
-		create_node pop "$2" join "$(create_token pop "$2")"
+		create_node pop "$2" join "$(create_token pop "$2")" --metrics-listen "127.0.0.1:$((9000 + ${2#p}))"
 		return
 	fi
 	create_node edge "$2" join "$(create_token site "$2")" --tun-address "$3/32"
@@ -84,6 +84,24 @@ start_nodes() {
 # signal_nodes SIGNAL [PATTERN]
 signal_nodes() { list_pids "${2:-*}" | xargs -r kill "-$1"; }
 
+is_leader() { [[ $(vasterline replica list --endpoint "$address:7443" --timeout 1s --output json | jq -r .state) == leader ]]; }
+
+is_drained() { [[ $(vasterline get pop "$1" --output yaml) == *"drained: true"* ]]; }
+
+# restart_pop NAME [PREVIOUS] is one step of a rolling restart. It begins when the step of the PoP PREVIOUS ends.
+restart_pop() {
+	if [[ -n ${2:-} ]]; then
+		until is_drained "$2"; do sleep 0.5; done
+		while is_drained "$2"; do sleep 0.1; done
+		vasterline pop undrain "$2"
+	fi
+	vasterline pop drain "$1"
+	signal_nodes TERM "pop-$1"
+	flock "$state/pop-$1/pid" true
+	start_nodes
+	vasterline pop undrain "$1"
+}
+
 save_disk() { cp -a "$state/controller-replica/"{data,saved}; }
 
 # replace_disk empty|saved restarts the replica with that data directory.
@@ -118,6 +136,19 @@ measure_usage() {
 		$1 in ticks { total += $14 + $15 - ticks[$1]; count++; if ($24 > pages) pages = $24 }
 		{ ticks[$1] = $14 + $15 }
 		END { printf "%d %.2f %d\n", count, total / 100 / seconds, pages / 256 }'
+}
+
+# measure_steal SECONDS prints, for each second, the percentage of the host's CPU time that its hypervisor withheld.
+measure_steal() {
+	for _ in $(seq 0 "$1"); do head -n 1 /proc/stat && sleep 1; done |
+		awk -v core_count="$(nproc)" 'NR > 1 { printf "%.1f\n", ($9 - ticks) / core_count } { ticks = $9 }'
+}
+
+print_pop_metrics() {
+	local name
+	while read -r _ name _; do
+		curl --silent --max-time 2 "http://127.0.0.1:$((9000 + ${name#p}))/metrics" | sed -n "s/^vasterline_/$name /p"
+	done < <(list_nodes '.role == "pop"')
 }
 
 remove_nodes() {

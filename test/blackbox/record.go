@@ -38,11 +38,12 @@ type flow struct {
 
 func (f flow) getInterval() time.Duration { return time.Second / time.Duration(f.Rate) }
 
-// event is a fault from second At until second Until.
+// event is a fault from second At until second Until. NoLoss forbids packet loss until the next event.
 type event struct {
 	Name       string
 	At, Until  float64
 	NoMajority bool
+	NoLoss     bool
 }
 
 type sender struct{ Flow, Count int }

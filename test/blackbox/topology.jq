@@ -1,6 +1,7 @@
 # Turns a list of hosts into a backbone, the placement of its nodes and a traffic plan. Input:
 #   {"pop_count": 120, "site_count": 9000, "regions": [{"pops": [IP...], "edges": [IP...]}...]}
-# PoPs and edges need separate hosts. Provider N has the UDP ports 7N00 to 7N99.
+# PoPs and edges need separate hosts. A region's PoPs, at most 100 and the busiest first, take its hosts in
+# turn, so a host that is listed twice gets twice as many. Provider N has the UDP ports 7N00 to 7N99.
 .pop_count as $pop_count | .regions as $regions | ($regions | length) as $region_count |
 
 # An index below $pop_count. Low indexes are the most frequent.
@@ -13,7 +14,7 @@ def build_flow($source; $draw; $class; $rate; $bytes):
 [range($pop_count) | . as $pop | $regions[. % $region_count].pops as $hosts | (. / $region_count | floor) as $rank |
   {role: "pop", name: "p\($pop)", host: $hosts[$rank % ($hosts | length)]} | .host as $host |
   .object = {name, ports: [range(4) | {provider: "abcd"[.:. + 1], capacity_mbps: 1000, path_capacity_mbps: 100,
-    address: "\($host):\(7000 + 100 * . + ($rank / ($hosts | length) | floor))"}]}] as $pops |
+    address: "\($host):\(7000 + 100 * . + $rank)"}]}] as $pops |
 
 # Two tenants with equal addresses have a site at every PoP and carry the traffic. The other sites are idle.
 [range(.site_count) | . as $site | (. < 2 * $pop_count) as $is_checked |
