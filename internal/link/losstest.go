@@ -133,7 +133,9 @@ func (l *Link) startSweepRound(now time.Duration, p *path) probeRound {
 	round := probeRound{min(max(2*int(samples.sentCount), 2*idleTrainLength), longRoundSize), priorityConfirmation}
 	switch hasLoss := samples.getExcess() > 0; {
 	case !hasLoss && samples.sentCount < idleTrainLength:
-		round.priority = priorityFirstRound
+		if p.loss.scope != wire.LossOnAllPaths {
+			round.priority = priorityFirstRound
+		}
 	case hasLoss != l.isLossy(p):
 		round.priority = priorityContradiction
 	}

@@ -70,6 +70,9 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 // testSiblings tests the providers that traffic is about to move to, which may share the cause of the
 // loss on suspect. Those that are idle and have gaps of their own share its verdict.
 func (l *Link) testSiblings(now time.Duration, suspect *path) {
+	if suspect.loss.scope == wire.LossOnAllPaths && !l.hasExpeditedTraffic(now) {
+		return // The port explains the loss.
+	}
 	for _, sibling := range l.paths {
 		if suspect.loss.isLossy && sibling.loss.hasRepeatedGaps() && !sibling.carriesExpedited(now) {
 			sibling.loss.startVerdict(now)
