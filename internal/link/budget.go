@@ -10,6 +10,8 @@ import (
 
 // Limits on loss probes, as a rate per second and a burst.
 const (
+	// A PoP's scheduled probes, and extra fill from what they leave: 200 a second at 120 PoPs.
+	steadyProbeRate, steadyProbeBurst = 1150, 400
 	// A node's sweeps of links without expedited traffic.
 	sweepProbeRate, sweepProbeBurst = 300, 12000
 	// A node's tests after a single gap. Background loss exhausts this budget, and then costs no more.
@@ -78,6 +80,18 @@ func (l *Link) admitTrain(now time.Duration, p *path, probeCount int) bool {
 	}
 	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) &&
 		l.monitor.totalBudget.spend(now, probeCount, totalProbeRate, totalProbeBurst*int(priority)/int(priorityExpedited)) > 0
+}
+
+// getFillCount returns how many probes to add to a path that has sent sentCount datagrams in a
+// fillInterval. It doubles fillCount if the budget allows, first for the paths with the least traffic:
+// 4% loss in bursts of 4 then causes no gap for 3 s in 0.2% of cases, and otherwise in 5%.
+func (l *Link) getFillCount(now time.Duration, sentCount int) int {
+	const maxTrainLength = 40
+	baseCount, fullCount := max(fillCount-sentCount, 0), min(2*fillCount-sentCount, maxTrainLength)
+	if fullCount <= 0 {
+		return 0
+	}
+	return baseCount + l.monitor.steadyBudget.spend(now, fullCount-baseCount, steadyProbeRate, steadyProbeBurst*fullCount/maxTrainLength)
 }
 
 // spendSpeculativeBudget reserves half of the burst for links with expedited traffic.

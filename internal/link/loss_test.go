@@ -149,3 +149,14 @@ func TestVerdictsCannotRaiseTheTotalProbeRate(t *testing.T) {
 	assert.GreaterOrEqual(t, probeCount, totalProbeRate)
 	assert.LessOrEqual(t, probeCount, totalProbeRate+totalProbeBurst)
 }
+
+func TestExtraFillGetsWhatScheduledProbesLeave(t *testing.T) {
+	const scheduledRate, seconds = 952, 20
+	filled, extraCount := New(&Monitor{}, 0), 0
+	for index := range scheduledRate * seconds {
+		now := time.Hour + time.Duration(index)*time.Second/scheduledRate
+		filled.monitor.steadyBudget.spend(now, 1, steadyProbeRate, 2*steadyProbeBurst)
+		extraCount += filled.getFillCount(now, fillCount)
+	}
+	assert.InDelta(t, (steadyProbeRate-scheduledRate)*seconds, extraCount, steadyProbeBurst)
+}

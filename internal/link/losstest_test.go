@@ -160,10 +160,13 @@ func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
 func TestLossTestNeedsSpareCapacity(t *testing.T) {
 	call := newCallLink(1)
 	call.ends[0].SetProbeAdmission(func(time.Duration, wire.ProviderID) bool { return false })
+	call.probeCount = 0
+	call.runUntil(2*time.Second, call.isLossy)
+	cleanProbeCount := call.probeCount
 	call.conditions, call.probeCount = gilbertLoss{percent: 4}, 0
 	call.runUntil(2*time.Second, call.isLossy)
 	assert.NotZero(t, call.firstLossAt)
-	assert.LessOrEqual(t, call.probeCount, 2*fillCount*int(2*time.Second/fillInterval))
+	assert.LessOrEqual(t, call.probeCount, cleanProbeCount+idleTrainLength)
 }
 
 var lossSeeds = flag.Uint64("loss-seeds", 0, "number of seeds for TestLossStatistics")

@@ -23,8 +23,8 @@ type Monitor struct {
 	// lossIncidentAt is when the node last learned of a lossy backbone path.
 	lossIncidentAt atomicTime
 	// narrowAt is when a backbone path last turned out to be narrow.
-	narrowAt                                    atomicTime
-	sweepBudget, speculativeBudget, totalBudget probeBudget
+	narrowAt                                                  atomicTime
+	steadyBudget, sweepBudget, speculativeBudget, totalBudget probeBudget
 
 	mutex sync.Mutex
 }

@@ -161,6 +161,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	request, expected := wire.AckImmediate, wire.AckNormal
 	if l.profile.Backbone && current.liveness.isAlive {
 		request, expected = wire.AckNone, wire.AckNone
+		l.monitor.steadyBudget.spend(now, 1, steadyProbeRate, 2*steadyProbeBurst)
 	}
 	actions.pollBy(l.expectAck(now, current, expected))
 	actions.addProbe(current.provider, request).WithStatus = true
@@ -211,7 +212,7 @@ func (l *Link) planHeartbeat(now time.Duration, current *path, actions *Actions)
 
 func (l *Link) planFill(now time.Duration, current *path, actions *Actions) {
 	if l.profile.Backbone && current.carriesExpedited(now) && actions.isDue(now, current.lastFillAt, fillInterval) {
-		actions.LossTrains[current.provider].DatagramCount = max(fillCount-current.fastRequestCount, 0)
+		actions.LossTrains[current.provider].DatagramCount = l.getFillCount(now, current.fastRequestCount)
 		current.lastFillAt, current.fastRequestCount = now, 0
 	}
 }
