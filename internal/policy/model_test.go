@@ -233,6 +233,9 @@ func (m *model) checkFlows(t *testing.T, table *Table, coverage map[string]bool)
 		if sourceID := wire.SiteID(source.GetId()); expected.verdict == Forward {
 			m.cacheChecks = append(m.cacheChecks, func(table *Table) {
 				require.True(t, isCacheCorrect(&m.cache, table, sourceID, flow, flow.Label(sourceID)))
+				for _, id := range []wire.TenantID{wire.TenantID(tenant.Id), wire.TenantID(tenant.Id) + 1} {
+					require.Equal(t, table.OwnsAddress(id, sourceID, flow.Source), m.cache.OwnsAddress(table, id, sourceID, flow.Source))
+				}
 			})
 		}
 	}

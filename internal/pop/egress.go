@@ -64,7 +64,7 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 		w.notifyIngress(header, wire.SiteNotice{Site: siteID, Reachability: reachability})
 	}
 	// The ingress may hold another revision, so both ends must agree on the owner of the address.
-	if !w.config.policy.OwnsAddress(tenant, siteID, w.flow.Destination) {
+	if !w.decisions.OwnsAddress(w.config.policy, tenant, siteID, w.flow.Destination) {
 		return drop.WrongDestination
 	}
 	site.recordIngress(header.Segment(0).PoP())
