@@ -55,9 +55,11 @@ type Link struct {
 	profile      Profile
 	hasHeartbeat bool
 	// phase offsets the probe schedule, so that a node's probes are spread evenly in time.
-	phase     time.Duration
-	paths     []*path
-	selection Selection
+	phase time.Duration
+	paths []*path
+	// pathsByProvider saves each datagram a cache miss on every other path.
+	pathsByProvider [wire.MaxProviders]*path
+	selection       Selection
 	// peerDamper counts failures of all paths at once, which say nothing about any one path.
 	peerDamper Damper
 	check      check
@@ -132,13 +134,15 @@ func (l *Link) SetProviders(providers, drained ProviderSet) {
 		paths = append(paths, current)
 	}
 	l.paths = paths
+	clear(l.pathsByProvider[:])
+	for _, current := range paths {
+		l.pathsByProvider[current.provider] = current
+	}
 }
 
 func (l *Link) findPath(provider wire.ProviderID) *path {
-	for _, candidate := range l.paths {
-		if candidate.provider == provider {
-			return candidate
-		}
+	if int(provider) < len(l.pathsByProvider) {
+		return l.pathsByProvider[provider]
 	}
 	return nil
 }
