@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 // The cut leaves the link at 87%, and the controller never hears of it.
@@ -54,4 +56,27 @@ func TestLimitHoldsAfterASmallCutAndARestartWithoutTheController(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The calls share no route with the marked flows, only the ports of their egress.
+func TestTenantAtSeveralPoPsCannotHarmCallsOnASharedPort(t *testing.T) {
+	t.Parallel()
+	const popCount = 4
+	runBackbone(t, backboneOptions{seed: 31, popCount: popCount, siteCount: 2 * popCount, pathMbps: 20, portMbps: 4}, func(b *backbone) {
+		objects := []*v1.Object{v1.NewObject(&v1.Tenant{Name: "second", Id: 2})}
+		for pop := range popCount {
+			site := b.sites[popCount+pop].object
+			site.Tenant, site.Pops = "second", b.sites[pop].object.GetPops()
+			objects = append(objects, v1.NewObject(site))
+		}
+		b.putObjects(objects...)
+		calls := b.startFlows(voice, 10, iad, lhr)
+		time.Sleep(stableTime)
+		b.assertMaxGap(observeFlows(calls, 3*time.Second, func() {
+			for _, source := range []int{sin, sjc} { // Four times the capacity in all.
+				b.startFlows(trafficKind{trading.dscp, backup.interval, backup.packetSize}, 30, popCount+source, popCount+lhr)
+			}
+		}), time.Second)
+		b.assertNoLoss(observeFlows(calls, 3*time.Second, func() {}))
+	})
 }
