@@ -35,7 +35,29 @@ whose two ends are both busy. The benchmark therefore also solves a program with
 approximates max-min fairness.
 
 Ignoring delay when choosing a transit PoP (95.7) and accepting five times smaller routes (96.1) did not
-close the gap under overload. The target of 97% is missed there.
+close the gap under overload.
+
+A dump of two overloaded solutions showed that all direct paths were full, and that transit capacity was the scarce
+resource. Some was left on PoPs that nobody could use, because detours had filled the ports of the remaining demands'
+own PoPs. A further step now moves such detours, and is undone unless the utility rises. Median and worst of 20 seeds:
+
+| Change, each alone | Overload |
+| --- | --- |
+| None | 95.1, 93.5 |
+| No routes with two transit PoPs | 95.1, 93.5 |
+| Transit weights from demands capped at a quarter of a PoP's ports | 94.8, 92.8 |
+| Transit weights to the sixth power | 95.2, 93.7 |
+| Detours at a tenth of the weight, or at all of it | 95.1, 93.6; 95.0, 93.1 |
+| **Moving detours off full PoPs** | **96.5, 94.9** |
+| That, with PoPs counted as full earlier | 96.0 to 96.5 |
+| That, with weights to the eighth power, or with delay nearly ignored | 96.7 |
+
+The target of 97% is still missed. The rest seems to be the reference's own unfairness: its bins double in size, so
+it may give one pair nearly twice the rate of another for more throughput. Against bins that grow by 19%, each worth
+1.6 times less, the solver has 99.6% and at worst 98.1%. The benchmark keeps the harder reference.
+
+Of 500 property seeds, the step makes one more fail: in seed 315, a second solve changes a limit but no planned rate.
+Seed 348 fails with and without it, on a route of 1 bit/s.
 
 ## Whole flows
 

@@ -4,6 +4,8 @@ Bulk must stay under 85% of the true capacity, which can fall below the declared
 beside it may gain 2 ms at p99. An estimate more than about 3% too high breaks the limit, and one 7% too low
 keeps calls off a path that has room.
 
+[A later design](capacity-proof.md) no longer relies on the estimate for the limit.
+
 ## Measuring
 
 | Option | Verdict |

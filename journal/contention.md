@@ -34,6 +34,9 @@ flood meets each hop's guard instead. The remaining loss is in the 250 ms before
 The marked flows then had gaps of over 2 s. A random backlog threshold alone did not end them; pacing
 those flows to the limit without the 15% tolerance did (8 runs of 8).
 
+Fairness is per route, so a later test marked four times a port's capacity as trading from two other PoPs. The calls,
+which share only the egress's ports with it, lost at most 9 packets each, within the first 0.7 s, and then none.
+
 ## Cable cut
 
 Virtual time with 30 PoPs reproduces the gap, which 8 PoPs do not. About 900 paths fail, nearly all idle,

@@ -36,9 +36,10 @@ func (s *searcher) placeBulkClass(placements []*placement) {
 		b.restoreAllocations(&filling{placement: p, allowsTransit: true}, p.demandBps)
 	}
 	for range min(1+bulkWorkLimit/(1+len(placements)), maxBulkRounds) {
-		hasChanged := b.tryFilling(b.listUnsatisfied(), false)
+		hasChanged := b.tryFilling(b.listUnsatisfied(), func(*placement, int) {})
 		if slices.ContainsFunc(placements, (*placement).isUnsatisfied) {
-			hasChanged = b.tryFilling(placements, true) || hasChanged
+			hasChanged = b.tryFilling(placements, b.releaseAllocation) || hasChanged
+			hasChanged = hasChanged || b.tryOtherTransitPoPs()
 		}
 		for _, p := range placements {
 			hasChanged = b.removeDetours(p) || hasChanged
@@ -58,9 +59,9 @@ func (b *bulkPlacer) listUnsatisfied() []*placement {
 	return slices.DeleteFunc(slices.Clone(b.placements), func(p *placement) bool { return !p.isUnsatisfied() })
 }
 
-// tryFilling runs progressive filling, after releasing all capacity if redistribute is set. It
+// tryFilling runs progressive filling, after a call of prepare for each allocation. It
 // reports whether the result was better, and undoes it otherwise.
-func (b *bulkPlacer) tryFilling(placements []*placement, redistribute bool) bool {
+func (b *bulkPlacer) tryFilling(placements []*placement, prepare func(p *placement, index int)) bool {
 	if len(placements) == 0 {
 		return false
 	}
@@ -69,9 +70,10 @@ func (b *bulkPlacer) tryFilling(placements []*placement, redistribute bool) bool
 		p.allocations = slices.DeleteFunc(p.allocations, allocation.isUnused)
 		for index := range p.allocations {
 			a := &p.allocations[index]
-			if a.savedBps, a.previousBps = a.rateBps, a.rateBps; redistribute {
-				b.allocate(p, index, -a.rateBps)
-			}
+			a.savedBps, a.previousBps = a.rateBps, a.rateBps
+		}
+		for index := range p.allocations {
+			prepare(p, index)
 		}
 	}
 	b.fillProgressively(placements)
@@ -82,6 +84,46 @@ func (b *bulkPlacer) tryFilling(placements []*placement, redistribute bool) bool
 		b.undoChanges(p)
 	}
 	return false
+}
+
+func (b *bulkPlacer) releaseAllocation(p *placement, index int) {
+	b.allocate(p, index, -p.allocations[index].rateBps)
+}
+
+// tryOtherTransitPoPs moves detours off the PoPs whose full ports limit their own demands, and
+// reports whether those demands gained from it.
+func (b *bulkPlacer) tryOtherTransitPoPs() bool {
+	others, hasFullPoP := &bulkPlacer{b.searcher, b.placements, slices.Clone(b.transitWeights)}, false
+	for _, p := range b.listUnsatisfied() {
+		if outboundBps, _ := b.sumSparePortCapacity(p.source); outboundBps < p.flowBps {
+			others.transitWeights[p.source], hasFullPoP = 0, true
+		}
+		if _, inboundBps := b.sumSparePortCapacity(p.target); inboundBps < p.flowBps {
+			others.transitWeights[p.target], hasFullPoP = 0, true
+		}
+	}
+	return hasFullPoP && b.tryFilling(b.placements, others.moveDetour)
+}
+
+// moveDetour moves as much as fits of an allocation whose first transit PoP has the weight 0.
+func (b *bulkPlacer) moveDetour(p *placement, index int) {
+	moved := p.allocations[index]
+	if _, transit, _ := moved.list.getHop(0); transit == p.target || b.transitWeights[transit] > 0 || moved.rateBps < p.flowBps {
+		return
+	}
+	b.releaseAllocation(p, index)
+	q := p.newQuery(p.flowBps, targetUtilization)
+	list, _ := b.findWidestTransitRoute(&q)
+	if targetIndex := p.ensureAllocation(list); targetIndex >= 0 {
+		rateBps := moved.rateBps
+		if spareBps := b.routeSpareBps(&list, targetUtilization); spareBps < rateBps {
+			rateBps = spareBps - p.computeFraction(spareBps)
+		}
+		b.allocate(p, targetIndex, rateBps)
+		moved.rateBps -= rateBps
+	}
+	b.allocate(p, index, moved.rateBps)
+	p.allocations[index].previousBps = moved.rateBps
 }
 
 func (b *bulkPlacer) undoChanges(p *placement) {

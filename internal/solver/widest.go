@@ -93,13 +93,19 @@ func (n *network) computeTransitWeights(placements []*placement) []float64 {
 	}
 	weights := make([]float64, n.popCount)
 	for pop := range weights {
-		outboundBps, inboundBps := minRateBps, minRateBps
-		for provider := range n.ProviderCount {
-			outboundBps += max(n.resources[n.getOutboundIndex(pop, provider)].getSpareBps(targetUtilization), 0)
-			inboundBps += max(n.resources[n.getInboundIndex(pop, provider)].getSpareBps(targetUtilization), 0)
-		}
+		outboundBps, inboundBps := n.sumSparePortCapacity(pop)
 		pressure := 1 + max(sentBps[pop]/outboundBps, receivedBps[pop]/inboundBps)
 		weights[pop] = 1 / (pressure * pressure)
 	}
 	return weights
+}
+
+// sumSparePortCapacity returns at least minRateBps for each direction.
+func (n *network) sumSparePortCapacity(pop int) (outboundBps, inboundBps float64) {
+	outboundBps, inboundBps = minRateBps, minRateBps
+	for provider := range n.ProviderCount {
+		outboundBps += max(n.resources[n.getOutboundIndex(pop, provider)].getSpareBps(targetUtilization), 0)
+		inboundBps += max(n.resources[n.getInboundIndex(pop, provider)].getSpareBps(targetUtilization), 0)
+	}
+	return outboundBps, inboundBps
 }

@@ -1,0 +1,52 @@
+# Holding 85% after an unannounced cut
+
+## Problem
+
+`overload` and `failures` sometimes broke the limit in the sixth second after a port cut. That looked like slow
+convergence. A sweep in virtual time showed much more: 30 of 72 cases were over 85% while stable, and 23 still in
+the tenth second. It crosses a path, an inbound and an outbound port with cuts to 10% up to 97.5%, and draws 1 to 11
+peers, 12 to 40 Mbit/s, the delay and the time of the cut.
+
+A trace of a real run, which failed at 96.8%, showed why. At 12 Mbit/s one packet takes 0.9 ms, so the noise
+threshold of a test was about 5 ms, and a cut to 94% utilization adds 7 ms. Three tests in a row had to exceed it.
+One test's rate also varied by 6%, and a single high one ended a correct measurement.
+
+Bulk backed off only after a cut was both detected and attributed, and false detections had to be rare, because they
+move calls. No threshold serves both needs.
+
+## Design
+
+The burden of proof is now reversed. In a FIFO queue, everything that arrives after a datagram has crossed the link
+since the earliest time at which that datagram could have arrived. That gives a lower bound of the capacity which
+delay can only lower. A link whose tests do not cover its load is tested harder, and then limited to the bound.
+Noise then costs a little bulk, locally, and moves no call. The estimate for the controller remains, and tests
+lower it only while the bound is limiting.
+
+| Version, cumulative | Cases over 85% while stable |
+| --- | --- |
+| Before | 30 of 72 |
+| The bound, padding counted in the limit, and inbound allowances that sum to the limit (built together) | 5 of 72 |
+| Queues attributed only from adjacent datagrams of different peers; the estimate raised by the bound | 3 of 72, all on links under 2 Mbit/s |
+| The same with smaller fixes, on new seeds | 2 of 72, both at 1.2 Mbit/s |
+| Without a controller | 0 of 48 |
+| A PoP restarts during the cut | 7 of 48 |
+| The same; a link that becomes busy overshoots at once, and is limited before its load reaches the bound | 1 of 48: 85.4% at 1.2 Mbit/s |
+
+A restart was hard because the load returns over 3 to 5 s, so a rule that reacts to an excess starts too late.
+Storing the estimates was not built: it fails with a lost disk, and for a cut during the restart.
+
+## What went wrong
+
+- **The bound cost up to 5% on small links.** Its first datagram's own transmission was counted as idle time. For an
+  outbound port, the padding of the wrong witness path was subtracted, and late results were judged against an empty log.
+- **A receiver withheld results that showed a queue at its own port.** The sender then blamed its port, which fell to 70%.
+- **The bound is never under the sustained load,** and just after a cut that stale floor raised a path's estimate
+  again. Its tests then held a 1.6 Mbit/s port at 100%. The estimate now rises to at most the test's own rate.
+- **Overshooting under 30 ms of jitter looked like an overload:** 17 of 60 seeds had a false cut in a minute. A higher
+  noise threshold left 17. Ignoring overloads at over 90% of the capacity left 1.
+- **Two tests instead of three for the estimate** raised false cuts at 10 ms of jitter from 1 to 15 of 60, and was reverted.
+- **Planning to 80%** left links at 79 to 79.8% in some seconds, under the target. 80.5% is kept.
+- **Halving all four ports of a PoP starved slow bulk flows** for up to 3.3 s (2.8 s before this work). Random drop
+  thresholds of two packets did not end that. Allowances froze the old division while the controller planned a new
+  one. Spare capacity now goes to the paths that use their allowance. With that, the longest gap of six virtual runs was
+  1.8 to 2.9 s, and 1.2 to 2.2 s once each flow also had priority for an occasional packet.
