@@ -141,7 +141,7 @@ measure_usage() {
 # measure_steal SECONDS prints, for each second, the percentage of the host's CPU time that its hypervisor withheld.
 measure_steal() {
 	for _ in $(seq 0 "$1"); do head -n 1 /proc/stat && sleep 1; done |
-		awk -v core_count="$(nproc)" 'NR > 1 { printf "%.1f\n", ($9 - ticks) / core_count } { ticks = $9 }'
+		awk -v core_count="$(nproc --all)" 'NR > 1 { printf "%.1f\n", ($9 - ticks) / core_count } { ticks = $9 }'
 }
 
 print_pop_metrics() {
