@@ -74,9 +74,10 @@ func (c comparison) computeStretch() float64 {
 }
 
 // compareCopy returns the slowest and the lossiest path of one copy in the finder's window.
-func compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (slowest, lossiest comparison, found bool) {
-	for _, span := range findSpans(spans, finder.window) {
-		if !finder.phase.pops[getIngress(span.Path)].hasMajority {
+func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (slowest, lossiest comparison, found bool) {
+	spans = findSpans(spans, finder.window)
+	for index, span := range spans {
+		if !finder.phase.pops[getIngress(span.Path)].hasMajority || index > 0 && c.isRepairedInFlight(spans[index-1].Path, span) {
 			continue
 		}
 		best, exists := finder.findBestRoute(flow, span.Path)
@@ -95,9 +96,21 @@ func compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (sl
 	return slowest, lossiest, found
 }
 
+// isRepairedInFlight reports whether span differs from the previous path only in the providers of
+// hops that its first packet reached after the stable period had ended.
+func (c *checker) isRepairedInFlight(previous wire.SegmentList, span evidence.PathSpan) bool {
+	var shared wire.SegmentList
+	for index := 0; index < previous.Len() && previous[index] == span.Path[index]; index++ {
+		shared[index] = previous[index]
+	}
+	return shared.Len() > 1 && previous.RemoveProviders() == span.Path.RemoveProviders() &&
+		c.isStable(evidence.Interval{Start: span.First, End: span.First + 1}) &&
+		!c.isStable(evidence.Interval{Start: span.First, End: span.First + c.findPhase(span.First).measurePath(shared).delay})
+}
+
 func (c *checker) checkFlowStretch(totals *stretchTotals, finder *routeFinder, flow *flow) {
-	slowest, lossiest, found := compareCopy(finder, flow, flow.spans[0])
-	if other, otherLossiest, isOtherFound := compareCopy(finder, flow, flow.spans[1]); isOtherFound && (!found || other.taken.delay < slowest.taken.delay) {
+	slowest, lossiest, found := c.compareCopy(finder, flow, flow.spans[0])
+	if other, otherLossiest, isOtherFound := c.compareCopy(finder, flow, flow.spans[1]); isOtherFound && (!found || other.taken.delay < slowest.taken.delay) {
 		slowest, lossiest, found = other, otherLossiest, true
 	}
 	if !found {

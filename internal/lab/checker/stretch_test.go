@@ -151,3 +151,24 @@ func TestSearchMatchesEnumeration(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestOnlyAHopAfterTheEventMayChangeItsProvider(t *testing.T) {
+	for _, test := range []struct {
+		changeSeconds    float64
+		segmentIndex     int
+		expectedFailures []report.Promise
+	}{{9.96, 2, nil}, {9.94, 2, []report.Promise{report.LatencyStretch}}, {9.98, 1, []report.Promise{report.LatencyStretch}}} {
+		f := newFixture()
+		f.getPath(0, 2, 0).Down, f.getPath(0, 2, 1).Down = true, true
+		f.getPath(0, 1, 1).Delay, f.getPath(1, 2, 1).Delay = 70*time.Millisecond, 70*time.Millisecond
+		f.addEvent(newInterval(10, 11))
+		f.addFlow(scenario.ClassVoice, func(sendTime time.Duration) outcome {
+			path := newPath(0, 0, 1, 2)
+			if newInterval(test.changeSeconds, 11).Contains(sendTime) {
+				path[test.segmentIndex] = wire.NewSegment(path[test.segmentIndex].PoP(), 1)
+			}
+			return outcome{path: path}
+		})
+		f.checkRun(t, test.expectedFailures...)
+	}
+}
