@@ -2,8 +2,10 @@ package supervisor
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -27,6 +29,7 @@ const (
 const (
 	measuredNiceIncrement    = 19
 	interactiveNiceIncrement = 5
+	minLargeNiceIncrement    = 8
 	largeLabPoPCount         = 30
 )
 
@@ -67,6 +70,21 @@ func (l *Lab) newNode(role, name string, index, maxProcs int) *node {
 		l.abortStart(fmt.Errorf("%s %s exited", role, name))
 	}
 	return n
+}
+
+// weightPoPs divides a busy machine by the PoPs' numbers of sites, as an operator would size their
+// hosts. With equal shares, the largest PoP falls behind whenever all react to a fault together.
+func (l *Lab) weightPoPs() {
+	const weightPerNiceLevel = 1.25
+	siteCounts := make([]float64, len(l.pops))
+	for _, site := range l.network.Sites {
+		siteCounts[site.PrimaryPoP]++
+		siteCounts[site.SecondaryPoP]++
+	}
+	for index, n := range l.pops {
+		levelCount := int(math.Log(siteCounts[index]/slices.Min(siteCounts)) / math.Log(weightPerNiceLevel))
+		n.options.NiceIncrement = max(measuredNiceIncrement-levelCount, minLargeNiceIncrement)
+	}
 }
 
 // startWorker runs n as a worker instead of a product node.

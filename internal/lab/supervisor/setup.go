@@ -45,6 +45,9 @@ func (l *Lab) startWorkers(ctx context.Context) error {
 	for index, pop := range l.network.PoPs {
 		l.pops = append(l.pops, l.newNode(evidence.RolePoP, pop.Name, index, l.getNodeMaxProcs()))
 	}
+	if l.isLarge() {
+		l.weightPoPs()
+	}
 	if err := l.startNamespaces(ctx); err != nil {
 		return err
 	}
