@@ -1,5 +1,7 @@
 # Failure detection: probes, acknowledgements and heartbeats
 
+The first part chooses what to send. [The second](#second-design-compare-providers-and-time-only-the-peer) replaces how it is judged.
+
 ## Problem
 
 Probes every 500 ms meet the 3 s promise but not a caller's ear. Fast probes on all 57,120 paths are
@@ -64,3 +66,95 @@ what keeps a hop of over 66 ms within the target, so it stays for round trips ov
 
 The p99 of 210 ms is set by routes with several hops on the failed provider. Each hop loses about
 80 ms of packets, but different ones, and the gaps join.
+
+## Second design: compare providers, and time only the peer
+
+### Problem
+
+One timeout decided everything, and each false alarm had added an extension to it: for idle links, lateness, overdue
+acknowledgements, bursts of loss and checks of a site. At 120 PoPs a provider outage then had a p99 of 172 to 368 ms and a
+killed PoP a maximum of 341 to 839 ms. False alarms still moved calls, and one move breaks the stretch promise.
+
+### Design
+
+A stall delays all providers alike, and a failure does not. So there are now three steps, each with its own evidence.
+
+1. An overdue acknowledgement starts a **check**. It costs only probes, so its margin is a plain mean and deviation.
+2. A **path** is down when one datagram from the peer says both that it lacks the path's datagrams and that it has a later
+   one from another provider. Both are send times of the same clock, so no node's lateness enters.
+3. A **peer** is down when it acknowledges nothing. Only this timeout follows the lateness that nodes announce.
+
+The witness moved from the receiver to the sender, where it is one more probe with an expectation. The grace period after a
+node's own stall became a clock: timeouts expire only up to the time until which the node has read its sockets.
+
+### Results in virtual time
+
+`TestDetectionStatistics`: 30 PoPs of the built-in world, 200 sites, 50 calls, seeds 1 and 2, no controller. "Moved" counts
+the flows, of 200, that took another path in 20 s without a fault, from 5 s after the condition began. Gaps are p50 / p99 in ms.
+The new build also has unrelated changes to loss tests and notices, so the datagram rates under loss and jitter do not
+compare the detectors alone.
+
+| Condition | Design | Moved | Provider | Transit PoP | Home PoP | Datagrams/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | Old | 0 | 80 / 164 | 260 / 383 | 157 / 440 | 44,300 |
+| | New | 0 | 66 / 142 | 221 / 327 | 228 / 402 | 44,200 |
+| Late nodes | Old | 0 | 250 / 455 | 682 / 936 | 474 / 851 | 37,300 |
+| | New | 0 | 100 / 240 | 411 / 608 | 371 / 575 | 38,300 |
+| Stalls of 50 to 300 ms | Old | 146 | 295 / 627 | 625 / 955 | 562 / 1,007 | 39,700 |
+| | New | 0 | 203 / 499 | 562 / 722 | 568 / 1,007 | 42,400 |
+| 40 ms of jitter | Old | 2 | 167 / 404 | 332 / 621 | 325 / 544 | 44,400 |
+| | New | 0 | 162 / 340 | 311 / 519 | 278 / 578 | 49,600 |
+| 0.5% loss | Old | 11 | 80 / 301 | 20 / 383 | 20 / 528 | 50,700 |
+| | New | 0 | 60 / 196 | 20 / 464 | 20 / 402 | 51,100 |
+| The same in bursts of 4 | Old | 18 | 126 / 342 | 60 / 703 | 107 / 648 | 47,800 |
+| | New | 0 | 80 / 185 | 80 / 465 | 60 / 402 | 61,100 (50,100 at commit `42bf06b`) |
+
+Seeds 11 and 12, not used before, moved no flow under lateness, stalls, jitter or bursts. The home PoP's p50 on a quiet
+network is worse on purpose: an edge now waits 170 ms for its PoP, which still meets the target of 300 ms.
+
+Each part alone, by removing it from commit `42bf06b`:
+
+| Removed | Condition | With | Without |
+| --- | --- | --- | --- |
+| A second copy on an access link during a check | None | Provider 66 / 142, maximum 145 | 80 / 164, maximum 237 |
+| The witness | None | Transit p99 327; 44,200 datagrams/s | 405; 43,100 |
+| 40 missing datagrams after a burst, instead of 3 | Bursts | 0 moved; provider p99 205 | 39 moved; 164 |
+| The allowance for lateness | Stalls | 0 moved; transit p99 722 | 195 moved; 573 |
+| The receiver's read backlog in acknowledgements | Stalls | 0 moved | 0 moved |
+| An overdue path as a port's second vote (seed 0) | None; late | Provider p99 210; p50 120 | 230; 140 |
+
+The backlog gains nothing there, because the in-memory network reads all providers at once. It stays for real sockets, where
+a stall between two reads makes one provider seem to overtake another.
+
+### Results at 120 PoPs
+
+Three runs of 45 s with three faults, on 32 cores with the PlanetLab delays. All were valid and kept every tested promise.
+
+| Run | Provider: p50 / p99 / maximum | Transit PoP: p50 / maximum / over the round trip | Home PoP, likewise | False verdicts under traffic |
+| --- | --- | --- | --- | --- |
+| 3,000 sites, 300 calls, first version | 102 / 183 / 194 | 285 / 443 / 222 | 255 / 535 / 315 | 0 |
+| Full load, seed 2 | 84 / 199 / 439 | 256 / 556 / 453 | 244 / 447 / 296 | 0 |
+| Full load, seed 5, nodes 20 to 85 ms late | 111 / 256 / 381 | 308 / 566 / 287 | 301 / 671 / 348 | 1, on a link without calls |
+
+Both targets are still missed there. In the first run, the first paths went down 60 to 100 ms after their first lost datagram,
+and the gaps of a route's hops join. For a PoP, 150 ms over the round trip leaves no room for both a tolerance of stalls and the 10 ms
+wake interval at each hop. The promise ranks above the target, so the tolerance stays.
+
+### Rejected, and wrong guesses
+
+- **Copies between PoPs during a check.** Only the ingress may number a copy, and nothing drops a duplicate that leaves
+  through a site's other PoP. So a first long stall still looks like a dead PoP. Not built.
+- **The receiver's clock as evidence** ("nothing has arrived for 50 ms"). It would need no second provider, but anything that
+  holds up all of a node's traffic outside the node, such as a late emulator thread, would fail a path. Not built.
+- **A check margin of four times the mean lateness.** With a 10 ms wake interval the mean is up to 20 ms and steady, so checks
+  began up to 100 ms late. Mean plus four deviations gives 15 to 50 ms.
+- **Raising the delay step from 25 to 40 ms**, against the 108 moves at the onset of jitter in one run. Traffic then stayed on a queueing path and a
+  capacity test failed. A small step must now last 300 ms, and one jitter estimate replaces the counting of spikes: 1 move
+  in three runs.
+- **Counting a burst at the counter gap.** The last run saw about 25 bursts a second with almost no loss, which made nodes
+  wait for 40 datagrams. Bursts now count after the reordering window. That fix has not run at 120 PoPs.
+- **The 4 s gap after a rebind was blamed on the NAT.** The first packet was lost at the destination, but the second on the
+  *source's* access link: its edge had sent nothing since the outage and still chose the dead provider. Acknowledgements now
+  tell edges that a port is down. With 400 sparse flows, 17 of 24 seeds failed before and none after.
+- **A rebind that is undone within a second** had the same symptom. The edge's next probe came from an address that the PoP still
+  held, so it saw no change. It now checks all paths whenever it first hears a provider after a rebind.

@@ -72,9 +72,6 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
 		state.gaps.commit(now, &state.ack)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
-		if reception.MissingCount > reception.GapCount {
-			l.recordBurst(now, received)
-		}
 	}
 	state.laneSendTimes[header.Lane] = header.SendTime
 	// A datagram that has waited in a backlog must not hide a padded probe that overtook it.

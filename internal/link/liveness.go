@@ -221,9 +221,9 @@ func (l *Link) hasAlivePath() bool {
 	return slices.ContainsFunc(l.paths, func(p *path) bool { return p.liveness.isAlive })
 }
 
-// recordBurst notes that p has lost consecutive datagrams, in either direction.
-func (l *Link) recordBurst(now time.Duration, p *path) {
-	if l.rankPath(now, p) == Healthy {
+// detectBurst notes whether p has lost consecutive datagrams, in either direction.
+func (l *Link) detectBurst(now time.Duration, p *path, samples lossSamples) {
+	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.rankPath(now, p) == Healthy {
 		l.getBurstTime().store(now)
 	}
 }

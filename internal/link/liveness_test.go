@@ -50,7 +50,7 @@ func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
 	} {
 		silent := newSilentLink()
 		if test.hasBursts {
-			silent.recordBurst(lastDeliveryAt, silent.paths[1])
+			silent.detectBurst(lastDeliveryAt, silent.paths[1], lossSamples{sentCount: 100, lostCount: 2, gapCount: 1})
 		}
 		silent.acknowledgeBoth(now, test.backlog, lastDeliveryAt, test.otherSentAt)
 		assert.Equal(t, test.isAlive, silent.paths[0].liveness.isAlive, name)

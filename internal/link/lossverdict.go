@@ -52,9 +52,7 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 	if ack.RequestsTest || state.verdictAt == now || state.sweep.isUndecided() && !wasUndecided {
 		l.recordLossIncident(now, &state.pathLoss)
 	}
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount {
-		l.recordBurst(now, acked)
-	}
+	l.detectBurst(now, acked, samples)
 	if samples.lostCount > 0 {
 		acked.size.requestProbe(now, true)
 		if !l.profile.Backbone && state.hasRepeatedGaps() {
@@ -109,6 +107,7 @@ func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ac
 	if received.lastAck.IsReverseNarrow {
 		samples = lossSamples{}
 	}
+	l.detectBurst(now, received, samples)
 	state.setScope(now, state.addPooledSamples(now, &l.getPools(received).inbound, samples, l.getIdleThreshold(now, state)))
 	state.expireVerdict(now)
 	ack.LossScope, ack.RequestsTest = state.scope, state.requestedAt == now
