@@ -91,7 +91,7 @@ node's own stall became a clock: timeouts expire only up to the time until which
 
 `TestDetectionStatistics`: 30 PoPs of the built-in world, 200 sites, 50 calls, seeds 1 and 2, no controller. "Moved" counts
 the flows, of 200, that took another path in 20 s without a fault, from 5 s after the condition began. Gaps are p50 / p99 in ms.
-The new build also has unrelated changes to loss tests and notices, so the datagram rates under loss and jitter do not
+The new build, `d78b22c`, also has unrelated changes to loss tests and notices, so the datagram rates under loss and jitter do not
 compare the detectors alone.
 
 | Condition | Design | Moved | Provider | Transit PoP | Home PoP | Datagrams/s |
@@ -152,7 +152,7 @@ wake interval at each hop. The promise ranks above the target, so the tolerance 
   capacity test failed. A small step must now last 300 ms, and one jitter estimate replaces the counting of spikes: 1 move
   in three runs.
 - **Counting a burst at the counter gap.** The last run saw about 25 bursts a second with almost no loss, which made nodes
-  wait for 40 datagrams. Bursts now count after the reordering window. That fix has not run at 120 PoPs.
+  wait for 40 datagrams. Bursts now count after the reordering window. At 24 PoPs that took them from 25 to none; it has not run at 120.
 - **The 4 s gap after a rebind was blamed on the NAT.** The first packet was lost at the destination, but the second on the
   *source's* access link: its edge had sent nothing since the outage and still chose the dead provider. Acknowledgements now
   tell edges that a port is down. With 400 sparse flows, 17 of 24 seeds failed before and none after.
