@@ -80,4 +80,4 @@ lost disk had restarted:
 - The call had not yet returned to the restarted transit PoP. Sending the topology first had been meant to fix that. The cause is
   not traced; candidates are the route's hold-down, the capacity test of a path that has become faster, and the planner's damping.
 
-On hosts that withheld 6 to 17% of the CPU time, every run with traffic was invalid.
+On hosts that withheld 6 to 17% of the CPU time, every run with traffic was invalid. [lab-cpu.md](lab-cpu.md) continues from there.

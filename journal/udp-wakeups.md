@@ -36,7 +36,8 @@ its CPU time in percent of a core, the range of three 3 s runs. The 12 runs of a
 for every datagram even while the worker sleeps or works, so the sockets' epoll descriptor sits
 inside a second one and is enabled only during a wait. A Conn with one socket and no offload uses
 the runtime's timers, so that thousands of edges share wake-ups. It takes 3 descriptors, no thread
-and under 12 KiB of heap. That choice was not measured against a timerfd per edge.
+and under 12 KiB of heap. That choice was not measured against a timerfd per edge. It was removed
+when the lab's edges came to share one socket ([lab-cpu.md](lab-cpu.md)).
 
 ## What went wrong: a busy worker starved the others
 
