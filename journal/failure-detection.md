@@ -158,3 +158,19 @@ wake interval at each hop. The promise ranks above the target, so the tolerance 
   tell edges that a port is down. With 400 sparse flows, 17 of 24 seeds failed before and none after.
 - **A rebind that is undone within a second** had the same symptom. The edge's next probe came from an address that the PoP still
   held, so it saw no change. It now checks all paths whenever it first hears a provider after a rebind.
+
+### Open: heavy jitter misleads the controller
+
+The figures above have no controller. A real lab with one (12 PoPs, 30 calls) kept the stretch promise through 0.4% loss and
+through bursts, but broke it under 40 ms of jitter on all paths. In virtual time, five seeds of 30 s each:
+
+| Jitter | Seeds that break the promise |
+| --- | --- |
+| 5 ms, 10 ms | 0 |
+| 20 ms | 3, first on hops under 8 ms and by just over the tolerance of 1 ms |
+| 40 ms | 5, with no local verdict in the stable period |
+| 40 ms, reporting a minimum that rises only as fast as clocks drift while jitter can explain the rise | 3 |
+
+An idle path has two samples a second, and jitter that keeps the order raises even the minimum of a busy one. The slow minimum was
+not kept: it would hide a real rise of up to the jitter for minutes. The untried fix is to report each path's jitter, and
+have the planner move calls only for a gain that exceeds it.
