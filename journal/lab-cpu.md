@@ -105,3 +105,17 @@ The idea was to steer probes to a third socket that wakes nobody and is read at 
 would still be read at once. The second row is the best that this could reach, and it misses the target. It would also need a
 header bit, and a merge of two sockets into one counter sequence. It was not built. Moderating only while there is no customer
 traffic would delay a flow's first packet, and save CPU time only when it is plentiful.
+
+## Who starves during a fault
+
+For about half a second after a provider fails or returns, the machine has no idle core. With equal priorities each PoP then gets 0.18
+cores, and the largest needs 0.35. One run of `scale-outage` each:
+
+| | Voice packets lost in all | Longest voice gap | Added delay p99 while stable |
+| --- | --- | --- | --- |
+| Equal priorities | 69,027 | 1,108 ms, when a provider *returned* | 84 ms |
+| Priority by number of sites | 19,502 | 466 ms | 48 ms |
+| Also three threads for the largest PoPs | 20,929 (a busier PoP was killed) | 746 ms | 46 ms |
+
+Some PoP still stalls for 300 ms when a flapping provider returns; in the last run it was a small one with much transit traffic.
+A profile of a large PoP on idle cores showed no extra work at that moment.

@@ -84,6 +84,10 @@ func (l *Lab) weightPoPs() {
 	for index, n := range l.pops {
 		levelCount := int(math.Log(siteCounts[index]/slices.Min(siteCounts)) / math.Log(weightPerNiceLevel))
 		n.options.NiceIncrement = max(measuredNiceIncrement-levelCount, minLargeNiceIncrement)
+		// On one thread, a busy worker falls behind during a garbage collection or a large epoch.
+		if n.options.NiceIncrement < (measuredNiceIncrement+minLargeNiceIncrement)/2 {
+			n.options.MaxProcs = largePoPMaxProcs
+		}
 	}
 }
 

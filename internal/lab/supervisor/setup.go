@@ -20,6 +20,7 @@ import (
 // GOMAXPROCS by role. With one per core, idle threads of 130 processes would spin on every core.
 const (
 	controllerMaxProcs = 4
+	largePoPMaxProcs   = 3
 	edgeMaxProcs       = 2
 )
 
