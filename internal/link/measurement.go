@@ -15,6 +15,8 @@ type Measurement struct {
 	IsSuspect bool
 	// RawDelay is the base delay, the offset between the two clocks included.
 	RawDelay wire.Timestamp
+	// DelayExcess is how far jitter may have raised RawDelay, if the path is busy.
+	DelayExcess time.Duration
 	// RoundTrip is the base delay plus the delay of the fastest inbound path.
 	RoundTrip time.Duration
 	LossRate  float64
@@ -42,6 +44,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			Quality:         l.getConfirmedQuality(now, current),
 			IsSuspect:       current.isSilent() && current.liveness.lastProbeAt > current.confirmedAt+time.Microsecond,
 			RawDelay:        current.delay.getBase(),
+			DelayExcess:     current.delay.getExcessBound(),
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),
 			IsHeard:         current.isStillHeard(now),

@@ -153,6 +153,7 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 		if capacityBps := capacities.GetPathCapacity(n.capacity, path.Provider); sentBps >= minReportedLoadBps || capacityBps > 0 {
 			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
 				Peer: uint32(n.id), Provider: uint32(path.Provider), SentBps: sentBps, MeasuredCapacityBps: capacityBps,
+				DelayExcessUs: uint32(path.DelayExcess.Microseconds()),
 			})
 		}
 	}

@@ -63,7 +63,7 @@ type pathStateSet [wire.MaxProviders]solver.PathState
 
 func (s *peerStatus) isReachable() bool { return s.states != pathStateSet{} }
 
-type delaySample struct{ rawMicros, roundTripMicros uint32 }
+type delaySample struct{ rawMicros, roundTripMicros, excessMicros uint32 }
 
 // New returns a database without PoPs.
 func New() *Database { return &Database{declared: solver.NewTopology(nil, 0)} }

@@ -32,9 +32,14 @@ type delayFilter struct {
 	isValid                   bool
 }
 
-func (f *delayFilter) addSample(micros float32) {
+// addSample takes a delay that jitter may have raised by up to excessMicros.
+func (f *delayFilter) addSample(micros, excessMicros float32) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
+	}
+	// Otherwise whichever path has the traffic would look slowest, and calls would take turns on them.
+	if base := min(f.minima[0], f.minima[1]); micros <= base+excessMicros {
+		micros = min(micros, base)
 	}
 	band := noiseFactor*f.noiseMicros + minDeadBandMicros
 	// Clipping keeps a real step from passing for noise.
@@ -79,7 +84,7 @@ func (d *Database) filterDelays() {
 				if peer.status.states[provider] == solver.PathDown {
 					peer.filters[provider].isValid = false // It may return on another fiber.
 				} else {
-					peer.filters[provider].addSample(float32(int32(sample.rawMicros - difference)))
+					peer.filters[provider].addSample(float32(int32(sample.rawMicros-difference)), float32(sample.excessMicros))
 				}
 			}
 		}

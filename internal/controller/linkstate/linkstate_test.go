@@ -233,3 +233,14 @@ func TestFirstReportAfterARestartMakesNoPeerSuspect(t *testing.T) {
 	assert.True(t, hasChanged)
 	assert.False(t, slices.ContainsFunc(f.BuildTopology(now).PoPs, func(pop solver.PoP) bool { return pop.Suspect }))
 }
+
+func TestRiseThatJitterExplainsIsIgnored(t *testing.T) {
+	for riseMicros, expected := range map[float32]float32{4000: 10_000, 6000: 16_000} {
+		var filter delayFilter
+		filter.addSample(10_000, 0)
+		for range 4 * windowSampleCount {
+			filter.addSample(10_000+riseMicros, 5000)
+		}
+		assert.InDelta(t, expected, filter.publishedMicros, 0)
+	}
+}

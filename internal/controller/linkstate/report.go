@@ -41,6 +41,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 	for _, load := range report.PathLoads {
 		if to := d.findPoP(load.Peer); to >= 0 && load.Provider < wire.MaxProviders {
 			statuses[to].measuredBps[load.Provider] = load.MeasuredCapacityBps
+			pop.peers[to].samples[load.Provider].excessMicros = load.DelayExcessUs
 		}
 	}
 	for to, status := range statuses {
@@ -101,7 +102,7 @@ func (d *Database) iterateRows(reporter int, columns *controlv1.PathColumns) ite
 		for peerRow, id := range columns.GetPeers() {
 			peer := d.findPoP(id)
 			for mask := columns.ProviderMasks[peerRow]; mask != 0; mask, row = mask&(mask-1), row+1 {
-				provider, sample := bits.TrailingZeros32(mask), delaySample{columns.RawDelaysUs[row], columns.RoundTripsUs[row]}
+				provider, sample := bits.TrailingZeros32(mask), delaySample{rawMicros: columns.RawDelaysUs[row], roundTripMicros: columns.RoundTripsUs[row]}
 				state := columns.States[row]
 				if peer >= 0 && peer != reporter && provider < d.declared.ProviderCount &&
 					!yield(pathRow{peer, provider, columns.PeerBootIds[peerRow], pathStates[state], state == controlv1.PathState_PATH_STATE_SUSPECT, sample}) {

@@ -323,8 +323,10 @@ type PathLoad struct {
 	SentBps uint64 `protobuf:"varint,3,opt,name=sent_bps,json=sentBps,proto3" json:"sent_bps,omitempty"`
 	// 0 unless measured below the declared capacity.
 	MeasuredCapacityBps uint64 `protobuf:"varint,4,opt,name=measured_capacity_bps,json=measuredCapacityBps,proto3" json:"measured_capacity_bps,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// How far jitter may have raised the path's raw delay: a datagram cannot overtake a late one.
+	DelayExcessUs uint32 `protobuf:"varint,8,opt,name=delay_excess_us,json=delayExcessUs,proto3" json:"delay_excess_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PathLoad) Reset() {
@@ -381,6 +383,13 @@ func (x *PathLoad) GetSentBps() uint64 {
 func (x *PathLoad) GetMeasuredCapacityBps() uint64 {
 	if x != nil {
 		return x.MeasuredCapacityBps
+	}
+	return 0
+}
+
+func (x *PathLoad) GetDelayExcessUs() uint32 {
+	if x != nil {
+		return x.DelayExcessUs
 	}
 	return 0
 }
@@ -572,12 +581,13 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x06states\x18\x04 \x03(\x0e2 .vasterline.control.v1.PathStateR\x06states\x12\"\n" +
 	"\rraw_delays_us\x18\x05 \x03(\aR\vrawDelaysUs\x12$\n" +
 	"\x0eround_trips_us\x18\x06 \x03(\rR\froundTripsUs\x12#\n" +
-	"\rloss_permille\x18\a \x03(\rR\flossPermille\"\x89\x01\n" +
+	"\rloss_permille\x18\a \x03(\rR\flossPermille\"\xb1\x01\n" +
 	"\bPathLoad\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x19\n" +
 	"\bsent_bps\x18\x03 \x01(\x04R\asentBps\x122\n" +
-	"\x15measured_capacity_bps\x18\x04 \x01(\x04R\x13measuredCapacityBps\"\x82\x02\n" +
+	"\x15measured_capacity_bps\x18\x04 \x01(\x04R\x13measuredCapacityBps\x12&\n" +
+	"\x0fdelay_excess_us\x18\b \x01(\rR\rdelayExcessUs\"\x82\x02\n" +
 	"\n" +
 	"PortReport\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\x12\n" +
