@@ -160,3 +160,14 @@ func TestSuspicionSparesOnlyRoutesWithCalls(t *testing.T) {
 		assert.Equal(t, expected, f.selectCopies()[0].Segments)
 	}
 }
+
+func TestPollsAreSpacedByTheNumberOfPendingTargets(t *testing.T) {
+	const siteCount = 1000
+	f := newFixture()
+	for id := range wire.SiteID(siteCount) {
+		f.GetSiteState(f.now, egress, id+1, f.now)
+	}
+	require.NotEmpty(t, f.Poll(f.now, nil))
+	f.GetSiteState(f.now, egress, siteCount+1, f.now)
+	assert.Equal(t, f.now+siteCount*pollIntervalPerTarget, f.NextPollTime())
+}

@@ -20,14 +20,17 @@ const (
 	// When overload fails every route at once, their probes must not sustain it.
 	maxProbeRate, maxProbeBurst = 150, 600
 	cleanupInterval             = 10 * time.Second
+	// Poll visits every pending target under the mutex that all workers need. Its least interval per
+	// target is about ten times the cost of that.
+	pollIntervalPerTarget = 2 * time.Microsecond
 )
 
 // Tracker is one ingress PoP's knowledge of what works. It is safe for concurrent use.
 type Tracker struct {
 	self wire.PoPID
 	// version changes whenever Select may give another result.
-	version    atomic.Uint64
-	nextPollAt atomic.Int64
+	version                    atomic.Uint64
+	nextPollAt, earliestPollAt atomic.Int64
 	// sites holds only the sites that have been in doubt. It is copied on write.
 	sites atomic.Pointer[map[siteKey]*Target]
 
@@ -295,7 +298,9 @@ func (t *Tracker) releaseTarget(now time.Duration, target *Target) {
 }
 
 // NextPollTime returns when Poll has work to do.
-func (t *Tracker) NextPollTime() time.Duration { return time.Duration(t.nextPollAt.Load()) }
+func (t *Tracker) NextPollTime() time.Duration {
+	return time.Duration(max(t.nextPollAt.Load(), t.earliestPollAt.Load()))
+}
 
 // Poll runs the timers and appends the probes to send.
 func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeRequest {
@@ -304,6 +309,7 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.earliestPollAt.Store(int64(now + time.Duration(len(t.pending))*pollIntervalPerTarget))
 	t.removeUnusedTargets(now)
 	nextPollAt := now + retryInterval
 	for target := range t.pending {
