@@ -6,9 +6,9 @@ import (
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
-// Trains below minLongTrainSize take longer to handle than to verify and seal, so more runners would
-// mostly wait for each other.
-const minLongTrainSize = 24 << 10
+// A batch is long if its messages have a mean size of minLongTrainSize. Shorter ones take longer to
+// handle than to verify and seal, so more runners would mostly wait for each other.
+const minLongTrainSize = 16 << 10
 
 // socketSource is the Source of a worker that receives.
 type socketSource struct {
@@ -45,10 +45,12 @@ func (s *socketSource) ReadBatch(bufferIndex int, mayWait bool) (_ BatchKind, er
 		return BatchEmpty, err
 	}
 	batch.receivedAt = node.Now()
+	totalSize := 0
 	for index := range batch.messages {
-		if len(batch.messages[index].Data) >= minLongTrainSize && s.buffers != nil {
-			return BatchLong, nil
-		}
+		totalSize += len(batch.messages[index].Data)
+	}
+	if totalSize >= len(batch.messages)*minLongTrainSize && s.buffers != nil {
+		return BatchLong, nil
 	}
 	return BatchOrdinary, nil
 }
