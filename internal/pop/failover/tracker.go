@@ -31,8 +31,8 @@ type Tracker struct {
 	// version changes whenever Select may give another result.
 	version                    atomic.Uint64
 	nextPollAt, earliestPollAt atomic.Int64
-	// sites holds only the sites that have been in doubt. It is copied on write.
-	sites atomic.Pointer[map[siteKey]*Target]
+	// sites holds only the sites that have been in doubt. Each shard is copied on write.
+	sites [256]siteShard
 
 	mutex   sync.Mutex
 	routes  map[wire.SegmentList]*Target
@@ -62,7 +62,7 @@ type ProbeRequest struct {
 
 // NewTracker returns the tracker of the ingress PoP self.
 func NewTracker(self wire.PoPID) *Tracker {
-	tracker := &Tracker{
+	return &Tracker{
 		probeBudget: rate.NewLimiter(maxProbeRate, maxProbeBurst),
 		self:        self,
 		routes:      map[wire.SegmentList]*Target{},
@@ -72,8 +72,6 @@ func NewTracker(self wire.PoPID) *Tracker {
 		neighbors:   map[wire.PoPID]Neighbor{},
 		reachable:   map[wire.PoPID]wire.PoPSet{},
 	}
-	tracker.sites.Store(&map[siteKey]*Target{})
-	return tracker
 }
 
 func (t *Tracker) addTarget(now time.Duration, target *Target) *Target {
@@ -203,20 +201,33 @@ func convertReachability(reachability wire.Reachability) State {
 }
 
 func (t *Tracker) getSiteTarget(now time.Duration, key siteKey) *Target {
-	sites := *t.sites.Load()
-	if sites[key] == nil {
-		sites = maps.Clone(sites)
-		sites[key] = t.addTarget(now, &Target{siteKey: key})
-		t.sites.Store(&sites)
+	shard := t.getSiteShard(key)
+	if shard.getTargets()[key] == nil {
+		targets := map[siteKey]*Target{key: t.addTarget(now, &Target{siteKey: key})}
+		maps.Copy(targets, shard.getTargets())
+		shard.Store(&targets)
 	}
-	return sites[key]
+	return shard.getTargets()[key]
 }
+
+type siteShard struct {
+	atomic.Pointer[map[siteKey]*Target]
+}
+
+func (s *siteShard) getTargets() map[siteKey]*Target {
+	if targets := s.Load(); targets != nil {
+		return *targets
+	}
+	return nil
+}
+
+func (t *Tracker) getSiteShard(key siteKey) *siteShard { return &t.sites[int(key.site)%len(t.sites)] }
 
 // GetSiteState returns the state of the link from egress to site. A link without a notice is Working,
 // unless doubtedAt is the time of a recent move or restart: then a later probe must confirm it.
 func (t *Tracker) GetSiteState(now time.Duration, egress wire.PoPID, site wire.SiteID, doubtedAt time.Duration) State {
 	key := siteKey{site, egress}
-	target := (*t.sites.Load())[key]
+	target := t.getSiteShard(key).getTargets()[key]
 	if doubtedAt != 0 && (target == nil || target.loweredAt.Load() < int64(doubtedAt)) {
 		t.mutex.Lock()
 		target = t.getSiteTarget(now, key)
@@ -343,18 +354,20 @@ func (t *Tracker) removeUnusedTargets(now time.Duration) {
 		return
 	}
 	t.cleanupAt = now + cleanupInterval
-	sites := maps.Clone(*t.sites.Load())
 	for _, target := range t.targets {
 		if getAge(&target.neededAt, now) > targetRetention {
 			t.removeTarget(target)
-			delete(sites, target.siteKey)
 		}
 	}
-	t.sites.Store(&sites)
 }
 
 func (t *Tracker) removeTarget(target *Target) {
 	delete(t.targets, target.id)
 	delete(t.pending, target)
 	delete(t.routes, target.pops)
+	if shard := t.getSiteShard(target.siteKey); shard.getTargets()[target.siteKey] == target {
+		targets := maps.Clone(shard.getTargets())
+		delete(targets, target.siteKey)
+		shard.Store(&targets)
+	}
 }
