@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// promisedUtilization, less the variation between seconds, is what a load test must prove.
-	promisedUtilization = 0.847
+	// maxProvenUtilization leaves room under 85% for the padding of a test that overshoots.
+	maxProvenUtilization = 0.841
 	// busyUtilization is the load from which a port tests its small paths too, and sends allowances.
 	busyUtilization = 0.4
 	// limitLifetime spans three load tests.
@@ -54,7 +54,7 @@ func (r *resource) recordBound(now time.Duration, boundBps float64, growth time.
 			boundBps = bestBps
 		}
 	}
-	isInsufficient := loadBps > boundBps*promisedUtilization
+	isInsufficient := loadBps > boundBps*maxProvenUtilization
 	// A busy link is limited before its load reaches the bound, because that load may still be rising.
 	isRelevant := r.isBusy() || loadBps > boundBps*route.TargetUtilization
 	if growth >= minDelayGrowth && bestBps < r.estimate.declaredBps*healthyFactor &&
