@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -147,9 +148,9 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 		if loadBps <= minCapacityBps && witnessBps > 0 && spareBps > witnessBps {
 			senderBps, witnessBps = witnessBps, 0
 		} else if loadBps > minTestedBps {
-			senderBps = min(loadBps*(boost-1), spareBps, portSpareBps*loadBps/port.load.getRate())
+			senderBps = min(loadBps*(boost-1), spareBps, portSpareBps*loadBps/port.load.getRate(), state.getMaxPadding(now))
 		}
-		if addedBps := min(extraBps, spareBps-senderBps); addedBps > 0 {
+		if addedBps := min(extraBps, min(spareBps, state.getMaxPadding(now))-senderBps); addedBps > 0 {
 			senderBps, extraBps = senderBps+addedBps, extraBps-addedBps
 		}
 		state.tests[wire.FeedbackSenderTest].rateBps, state.tests[wire.FeedbackReceiverTest].rateBps = senderBps, receiverBps
@@ -162,6 +163,14 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 	}
 }
 
+// getMaxPadding keeps a test of this end of the path from overflowing the queue of the receiver's port.
+func (p *outboundPath) getMaxPadding(now time.Duration) float64 {
+	if !p.hasAllowance(now) && !p.needsPortOvershoot {
+		return math.MaxFloat64
+	}
+	return p.load.getRate() * (max(p.portOvershootBoost, testBoost) - 1)
+}
+
 // computeReceiverTestRate returns the padding of the test of the receiver's port. Small paths take
 // part while that port is busy, because together they may be most of its load.
 func (p *outboundPath) computeReceiverTestRate(now time.Duration, port *outboundPort) float64 {
@@ -169,9 +178,7 @@ func (p *outboundPath) computeReceiverTestRate(now time.Duration, port *outbound
 	switch {
 	case p.estimate.isReduced():
 		targetBps, portBps = p.estimate.measuredBps*overshootFactor, portBps*overshootFactor
-		if p.needsPortOvershoot {
-			targetBps = min(targetBps, loadBps*p.portOvershootBoost)
-		}
+		targetBps = min(targetBps, loadBps+p.getMaxPadding(now))
 	case loadBps <= minCapacityBps && !p.hasAllowance(now):
 	case p.proof.needsOvershoot(now):
 		targetBps, portBps = loadBps*min(p.getOvershootBoost(), p.portOvershootBoost), portBps*overshootFactor

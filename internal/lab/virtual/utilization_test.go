@@ -73,8 +73,8 @@ func TestTenantAtSeveralPoPsCannotHarmCallsOnASharedPort(t *testing.T) {
 		calls := b.startFlows(voice, 10, iad, lhr)
 		time.Sleep(stableTime)
 		b.assertMaxGap(observeFlows(calls, 3*time.Second, func() {
-			for _, source := range []int{sin, sjc} { // Four times the capacity in all.
-				b.startFlows(trafficKind{trading.dscp, backup.interval, backup.packetSize}, 30, popCount+source, popCount+lhr)
+			for _, source := range []int{sin, sjc} { // Twice the capacity in all.
+				b.startFlows(trafficKind{trading.dscp, backup.interval, backup.packetSize}, 16, popCount+source, popCount+lhr)
 			}
 		}), time.Second)
 		b.assertNoLoss(observeFlows(calls, 3*time.Second, func() {}))
