@@ -30,3 +30,20 @@ matrices of Zhu, Liu, Niu, Li and Zhao (2017), one run each.
 - **3% everywhere** failed two planner tests: with 1 ms of jitter a steady network made an epoch, and an election moved a call.
 - **Two thresholds**, chosen. A call is left on a worse route mainly when a better one comes back. For 2 s after a path of a pair's
   best route comes up, the threshold is 2%; against noise it stays 5%.
+
+## Heavy jitter
+
+With 20 or 40 ms of jitter on every path, calls left their best routes. We blamed the delay filter, and were half right. Seeds of 5
+that broke the limit, with 12 PoPs and 30 calls in virtual time:
+
+| | 20 ms | 40 ms |
+| --- | --- | --- |
+| At first | 2 | 5 |
+| The filter ignores a rise that jitter explains | 2 | 3 |
+| Measured capacities ignored (a trial) | 0 | 5 |
+| Both | 0 | 0 |
+
+The capacity estimator took jitter for a queue, and measured 100 Mbit/s paths as 1 Mbit/s. The filter's part is that datagrams do not
+overtake each other, so on a busy path all of them wait behind a late one, and every idle path looks faster. A PoP now reports how much
+its jitter can explain: three times the mean change between samples, less 8 ms. Subtracting 5, 10 and 13 ms gave 0, 1 and 0 failures in 10
+runs. The price is that a real rise within that bound goes unseen while the jitter lasts.

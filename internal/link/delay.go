@@ -107,7 +107,10 @@ func (e *delayEstimator) getBase() wire.Timestamp {
 
 // getExcessBound returns how far the minimum of a busy path may be above its base delay. Once jitter
 // exceeds the time between datagrams, each of them waits behind a late one.
-func (e *delayEstimator) getExcessBound() time.Duration { return max(3*e.jitter-Tick, 0) }
+func (e *delayEstimator) getExcessBound() time.Duration {
+	const datagramSpacing = 8 * time.Millisecond
+	return max(3*e.jitter-datagramSpacing, 0)
+}
 
 // getJitterBound returns how long after its base delay a datagram may still arrive.
 func (e *delayEstimator) getJitterBound() time.Duration { return Tick/2 + 4*e.jitter }
