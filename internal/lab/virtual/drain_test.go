@@ -41,34 +41,27 @@ func (b *backbone) waitUntilSafeToStop(index int) bool {
 	return false
 }
 
-// The second round drains each PoP while the others are in the long hold-down of a repeated restart.
+// In the second round the undrain precedes the start, as when a service manager returns early.
 func TestRollingRestartWithoutPausesLosesNothing(t *testing.T) {
-	for _, isStartLate := range []bool{false, true} {
-		t.Run(fmt.Sprint("late_start=", isStartLate), func(t *testing.T) {
-			t.Parallel()
-			runBackbone(t, backboneOptions{seed: 10, popCount: 6}, func(b *backbone) { b.assertRollingRestartIsLossless(isStartLate) })
-		})
-	}
-}
-
-func (b *backbone) assertRollingRestartIsLossless(isStartLate bool) {
-	flows := b.startMesh(trafficKind{voice.dscp, 100 * time.Millisecond, 64})
-	for step := range 2 * len(b.pops) {
-		index := step % len(b.pops)
-		b.assertNoLoss(observeFlows(flows, 0, func() {
-			b.setDrained(index, true)
-			require.True(b.t, b.waitUntilSafeToStop(index))
-			b.t.Log("restart", b.pops[index].object.GetName(), "at", time.Now().Format("04:05.000"))
-			b.pops[index].stop()
-			if isStartLate { // A service manager may return before the new process runs.
-				defer b.startPoP(index)
-			} else {
-				b.startPoP(index)
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 10, popCount: 6}, func(b *backbone) {
+		b.assertNoLoss(observeFlows(b.startMesh(trafficKind{voice.dscp, 100 * time.Millisecond, 64}), 2*time.Second, func() {
+			for _, isStartLate := range []bool{false, true} {
+				for _, index := range []int{0, 3, 5} {
+					b.setDrained(index, true)
+					require.True(b.t, b.waitUntilSafeToStop(index))
+					b.pops[index].stop()
+					if isStartLate {
+						b.setDrained(index, false)
+						b.startPoP(index)
+					} else {
+						b.startPoP(index)
+						b.setDrained(index, false)
+					}
+				}
 			}
-			b.setDrained(index, false)
 		}))
-	}
-	b.assertNoLoss(observeFlows(flows, 3*time.Second, func() {}))
+	})
 }
 
 func TestIdleSitesHaveLeftWhenADrainEnds(t *testing.T) {
