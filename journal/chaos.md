@@ -89,7 +89,8 @@ was not valid. In all 164 runs no safety promise was broken and no packet was de
 
 `TestScenarios` feeds the lab's checker from the virtual-time backbone. For seed 50 it reported 8 stretch violations and 6 outages,
 as the real lab did. I had hoped for hundreds of seeds, but one took 140 CPU-seconds, with no dominant cost in the profile. The search
-therefore used the seeds that draw 8 PoPs, with 40 sites and a quarter of the calls. Six of about 80 failed.
+therefore used the seeds that draw 8 PoPs, with 40 sites and a quarter of the calls. Six of 92 failed. After the fixes below,
+one of 81 new seeds did.
 
 ### A last PoP that works one way
 
@@ -104,7 +105,7 @@ without any reply picked the destination's primary PoP, which was dead. And one 
 
 A diverted flow returns without a lease or a lost packet, because the active PoP keeps getting a copy to judge.
 Still broken, each seen in virtual time: that PoP restarts (no handshake), has no controller, or cannot learn that the destination's
-access link failed. The site can then use only one direction anyway.
+access link failed. Loss on its working paths also goes unnoticed, since receivers report only delay. The site can then use only one direction anyway.
 
 ### What the search found
 
@@ -125,14 +126,17 @@ of the scenario. "Whatever the backbone does" was also wrong, because a hold-dow
 | Scenario | Finding | Now |
 | --- | --- | --- |
 | `pop-restarts` | An outage of 8 s: sites returned to a crash-looping PoP four times. A restart did not count if a timeout had noticed it under 300 ms earlier. | Fixed. Both packet rates run. One more restart precedes the loop by 5 s, because a first restart has no hold-down by design, so the first two can each cost a packet. |
-| `flapping` | With three providers down and the fourth held down, an edge tried the dead ones in turn, a packet each. | A path whose far port is down ranks below one in hold-down: 11 violations became 1. Both packet rates run. |
-| `rebind` | Two rebinds 1 s apart cost sparse flows two packets. | The original timing is restored. |
+| `flapping` | With three providers down and the fourth held down, an edge tried the dead ones in turn, a packet each. | A path whose far port is down ranks below one in hold-down: 11 violations became 1, which a later change to the probes of edges removed. Both packet rates run. |
+| `rebind` | Two rebinds 1 s apart cost sparse flows two packets. | The original timing is restored, and passes since a PoP checks the paths again. |
 
 ### Probes that pass while data does not
 
 The first test of a stuck queue failed. With one of four workers blocked, the others answered the probes, and flows stopped for as long
 as it lasted. Repeating route probes in the data's own lane would detect that, but an overloaded PoP drops that lane first, and routes would
 flap. Exiting would turn a stall into a restart. The PoP now suspends all workers while one is stuck, which gave a gap of 1.6 s.
+
+With real processes, seeds 24, 48 and 50 then passed once each, as did two new seeds and the three restored scenarios. So did
+seeds 2 and 31, whose earlier failures remain unexplained. A lab that shared its cores with builds and tests was invalid, with 171 violations.
 
 ## Soak
 
