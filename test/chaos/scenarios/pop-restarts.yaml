@@ -1,7 +1,7 @@
 # PoPs return within a second or later, with their own, an empty or an old disk.
 name: pop-restarts
 seed: 103
-duration: 110s
+duration: 128s
 controllers: 3
 underlay: {pops: 16, path_capacity_mbps: 20, port_capacity_mbps: 60}
 sites: {count: 300, tenants: 6}
@@ -11,7 +11,7 @@ traffic:
   - {name: broadcasts, class: voice, flows: 8}
   - {name: orders, class: trading, flows: 4, bidirectional: true}
   - {name: reachability, pairs: all_pops, packets_per_second: 2, packet_bytes: 64}
-  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400}
+  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400, stop: 110s}
   - {name: telemetry, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
   - {name: backups, class: bulk, flows: 6, packets_per_second: 100, packet_bytes: 1500}
 events:
@@ -28,3 +28,8 @@ events:
   - {at: 95s, for: 0.5s, action: kill, pop: fra}
   - {at: 97s, for: 0.5s, action: kill, pop: fra}
   - {at: 99s, for: 0.5s, action: kill, pop: fra}
+  # The same loop without an earlier restart. Its first two kills could take consecutive packets of a sparse flow.
+  - {at: 112s, for: 0.5s, action: kill, pop: ord}
+  - {at: 114s, for: 0.5s, action: kill, pop: ord}
+  - {at: 116s, for: 0.5s, action: kill, pop: ord}
+  - {at: 118s, for: 0.5s, action: kill, pop: ord}
