@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
@@ -65,6 +66,8 @@ const (
 	busyDelay           = 8 * time.Millisecond
 	overloadDelay       = 18 * time.Millisecond
 	minOverloadDuration = 40 * time.Millisecond
+	// spikeDelay is more than a load test adds on a link whose capacity is known.
+	spikeDelay = 15 * time.Millisecond
 	// maxOverloadDuration makes a timing error of 1 ms a rate error of 0.5%.
 	maxOverloadDuration = 200 * time.Millisecond
 )
@@ -74,7 +77,10 @@ const (
 type overloadDetector struct {
 	period
 	peakDelay, largestStep time.Duration
-	isReported             bool
+	// variation sums the changes of the delay, which was last lastDelay.
+	variation, lastDelay time.Duration
+	isReported           bool
+	spikes               spikeCounter
 }
 
 // addSample returns each overload once, when it ends or has lasted maxOverloadDuration. With
@@ -82,10 +88,19 @@ type overloadDetector struct {
 func (d *overloadDetector) addSample(s *sample, acceptLoss bool) (overload period, found bool) {
 	if s.queueDelay < busyDelay || d.sampleCount > 0 && s.arrivedAt-d.lastAt > maxOverloadDuration {
 		overload, found = d.period, d.isOverload(acceptLoss)
-		*d = overloadDetector{peakDelay: min(s.queueDelay, busyDelay)}
+		if !found && !d.isReported && d.peakDelay >= spikeDelay {
+			d.spikes.addSpike(s.arrivedAt)
+		}
+		*d = overloadDetector{peakDelay: min(s.queueDelay, busyDelay), spikes: d.spikes}
+		if s.queueDelay >= spikeDelay { // A path with only probes has no periods.
+			d.spikes.addSpike(s.arrivedAt)
+		}
 		return overload, found
 	}
-	d.period.addSample(s)
+	if d.period.addSample(s); d.sampleCount > 1 {
+		d.variation += (s.queueDelay - d.lastDelay).Abs()
+	}
+	d.lastDelay = s.queueDelay
 	d.largestStep, d.peakDelay = max(d.largestStep, s.queueDelay-d.peakDelay), max(d.peakDelay, s.queueDelay)
 	if d.getDuration() < maxOverloadDuration || !d.isOverload(acceptLoss) {
 		return period{}, false
@@ -101,9 +116,33 @@ func (d *overloadDetector) hasGrownGradually() bool {
 
 func (d *overloadDetector) isOverload(acceptLoss bool) bool {
 	const minSampleCount, minMissingCount = 6, 4
-	return d.sampleCount >= minSampleCount && !d.isReported && d.peakDelay >= overloadDelay && d.getDuration() >= minOverloadDuration &&
-		(d.hasGrownGradually() || acceptLoss && d.missingCount >= max(minMissingCount, d.sampleCount/5))
+	if d.sampleCount < minSampleCount || d.isReported || d.peakDelay < overloadDelay || d.getDuration() < minOverloadDuration {
+		return false
+	}
+	if d.missingCount >= max(minMissingCount, d.sampleCount/5) {
+		return acceptLoss || d.hasGrownGradually()
+	}
+	return d.hasGrownGradually() && !d.resemblesJitter()
 }
+
+// resemblesJitter is true of a delay that may have risen by chance. Load tests then decide.
+func (d *overloadDetector) resemblesJitter() bool {
+	const minPeakToVariation = 10
+	return d.spikes.getCount(d.lastAt) > 0.5 || d.getRate() < 2*minCapacityBps ||
+		minPeakToVariation*d.variation > d.peakDelay*time.Duration(d.sampleCount)
+}
+
+// spikeCounter counts the peaks of delay that were no overload. The count decays in about 2 s.
+type spikeCounter struct {
+	count     float64
+	updatedAt time.Duration
+}
+
+func (c *spikeCounter) getCount(now time.Duration) float64 {
+	return c.count * math.Exp(-(now-c.updatedAt).Seconds()/2)
+}
+
+func (c *spikeCounter) addSpike(now time.Duration) { *c = spikeCounter{c.getCount(now) + 1, now} }
 
 const (
 	// A load test takes the first testDuration of each testPeriod of a clock. The period divides

@@ -104,3 +104,16 @@ func TestOtherFaultsLowerNoCapacity(t *testing.T) {
 		assert.Zero(t, l.changeCount, name)
 	}
 }
+
+func TestJitterOfAFewCallsIsNoOverload(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, interval := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond} {
+		var detector overloadDetector
+		var arrivedAt time.Duration
+		for sentAt := time.Hour; sentAt < time.Hour+time.Minute; sentAt += interval {
+			arrivedAt = max(arrivedAt, sentAt+time.Duration(random.Int64N(20e6)))
+			_, found := detector.addSample(&sample{arrivedAt: arrivedAt, queueDelay: arrivedAt - sentAt, wireBytes: 300}, true)
+			require.False(t, found, "a packet every %v, after %v", interval, sentAt-time.Hour)
+		}
+	}
+}

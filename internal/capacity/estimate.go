@@ -21,8 +21,10 @@ type estimate struct {
 	declaredBps float64
 	// measuredBps is 0 unless the capacity is lower than declared.
 	measuredBps float64
-	isRising    bool
-	history     testHistory
+	// highestCutBps is the highest value to which measuredBps has been lowered since it was 0.
+	highestCutBps float64
+	isRising      bool
+	history       testHistory
 }
 
 // testHistory holds the rates of consecutive load tests that built a queue.
@@ -54,7 +56,10 @@ func (e *estimate) lowerTo(rateBps, maxFraction float64) bool {
 	if rateBps = max(rateBps, minCapacityBps); rateBps > e.getCapacity()*maxFraction {
 		return false
 	}
-	e.measuredBps, e.isRising = rateBps, false
+	if !e.isReduced() {
+		e.highestCutBps = 0
+	}
+	e.measuredBps, e.highestCutBps, e.isRising = rateBps, max(e.highestCutBps, rateBps), false
 	return true
 }
 
@@ -67,29 +72,42 @@ func (e *estimate) raiseTo(boundBps float64) bool {
 	}
 	wasRising := e.isRising
 	e.isRising = boundBps > e.measuredBps*recoveryFactor
-	if e.measuredBps = boundBps; wasRising && e.isRising || boundBps > e.declaredBps*healthyFactor {
+	switch e.measuredBps = boundBps; {
+	case wasRising && e.isRising && boundBps < e.highestCutBps: // The later overloads of one cut measure too little.
+		e.measuredBps, e.isRising = e.highestCutBps, false
+	case wasRising && e.isRising, boundBps > e.declaredBps*healthyFactor:
 		e.measuredBps = 0
 	}
 	return true
 }
 
-// recordTest takes the result of a load test, and reports whether the estimate changed. Noise can
-// only add delay, so one test can raise the estimate, while one with a queue must repeat.
-func (e *estimate) recordTest(rateBps, boundBps float64, hasQueue, canReduce bool) bool {
+// testOutcome is what an estimate needs of a load test.
+type testOutcome struct {
+	rateBps, boundBps float64
+	growth            time.Duration
+	hasQueue          bool
+}
+
+// recordTest reports whether the estimate changed. Noise can only add delay, so one test can raise
+// the estimate, while one with a queue must repeat.
+func (e *estimate) recordTest(test testOutcome, canReduce bool) bool {
 	const maxSpread = 1.1
-	history := &e.history
-	if e.raiseTo(min(boundBps, rateBps)) {
+	history, carriedBps := &e.history, min(test.boundBps, test.rateBps)
+	if test.growth < minDelayGrowth && test.rateBps > e.measuredBps*recoveryFactor { // Jitter keeps the bound low.
+		carriedBps = test.rateBps
+	}
+	if e.raiseTo(carriedBps) {
 		*history = testHistory{}
 		return true
 	}
-	if !hasQueue {
+	if !test.hasQueue {
 		if history.hasMiss = !history.hasMiss; !history.hasMiss || history.count == 0 {
 			*history = testHistory{}
 		}
 		return false
 	}
 	e.isRising = false
-	history.ratesBps[history.count%len(history.ratesBps)] = rateBps
+	history.ratesBps[history.count%len(history.ratesBps)] = test.rateBps
 	history.count++
 	sorted := history.ratesBps
 	if slices.Sort(sorted[:]); history.count < len(sorted) || sorted[2] > sorted[0]*maxSpread {

@@ -169,7 +169,7 @@ func (p *inboundPort) measurePort(s *sample, clock wire.Timestamp) (hasChanged b
 	}
 	p.recordBound(s.arrivedAt, result.boundBps, result.growth)
 	if !result.hasQueue || result.isPortQueue() {
-		hasChanged = p.estimate.recordTest(result.getRate(), result.boundBps, result.hasQueue, p.proof.isLimiting(s.arrivedAt)) || hasChanged
+		hasChanged = p.estimate.recordTest(testOutcome{result.getRate(), result.boundBps, result.growth, result.hasQueue}, p.proof.isLimiting(s.arrivedAt)) || hasChanged
 	}
 	return hasChanged
 }

@@ -82,9 +82,10 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		state.senderTest = feedback
 	case wire.FeedbackReceiverTest:
 		test, boundBps := &state.tests[feedback.Kind], float64(feedback.BoundKbps)*1e3
-		state.recordBound(now, boundBps, time.Duration(feedback.GrowthMicros)*time.Microsecond)
+		growth := time.Duration(feedback.GrowthMicros) * time.Microsecond
+		state.recordBound(now, boundBps, growth)
 		if !feedback.HasQueue || !port.isFullAt(port.load.getRate()+test.rateBps) {
-			hasChanged = state.estimate.recordTest(rateBps, boundBps, feedback.HasQueue, state.proof.isLimiting(now))
+			hasChanged = state.estimate.recordTest(testOutcome{rateBps, boundBps, growth, feedback.HasQueue}, state.proof.isLimiting(now))
 		}
 	case wire.FeedbackOverload:
 		// Without load of its own, the path has only seen the queue of another.
@@ -116,13 +117,12 @@ func (n *Node) checkPortOverload(now time.Duration, provider wire.ProviderID) (h
 	return pathCount > 1 && sentBps > portBps/2 && port.estimate.recordOverload(portBps*deliveredBps/sentBps)
 }
 
-// portTestResult combines the results of all paths in the test of an outbound port.
+// portTestResult combines the results of all paths in the test of an outbound port. Its growth is their mean.
 type portTestResult struct {
-	pathCount         int
-	rateBps, boundBps float64
-	meanGrowth        time.Duration
+	testOutcome
+	pathCount int
 	// isShared is set if the other paths saw much of the delay growth of the worst one.
-	hasQueue, isShared bool
+	isShared bool
 }
 
 func (n *Node) takeSenderTest(provider wire.ProviderID) (sum portTestResult) {
@@ -154,9 +154,9 @@ func (n *Node) takeSenderTest(provider wire.ProviderID) (sum portTestResult) {
 	// The log includes bytes that were lost. The sum of the paths' rates does not, but is less exact.
 	const rateTolerance = 1.1
 	sum.boundBps = min(max(sum.boundBps-unansweredBps, port.load.getSustained()), sum.rateBps*rateTolerance)
-	sum.meanGrowth = growthSum / time.Duration(sum.pathCount)
+	sum.growth = growthSum / time.Duration(sum.pathCount)
 	// The mean of several paths has less noise than any one of them.
-	sum.hasQueue = sum.hasQueue || sum.pathCount > 2 && sum.meanGrowth > 2*minDelayGrowth
+	sum.hasQueue = sum.hasQueue || sum.pathCount > 2 && sum.growth > 2*minDelayGrowth
 	sum.isShared = sum.pathCount > 1 && 5*(growthSum-maxGrowth) > 2*maxGrowth*time.Duration(sum.pathCount-1)
 	return sum
 }
@@ -168,12 +168,12 @@ func (n *Node) evaluateSenderTest(now time.Duration, provider wire.ProviderID) (
 		return false
 	}
 	if !sum.isShared && (sum.pathCount > 1 || len(n.peers) == 1) { // The path's own proof covers it.
-		sum.meanGrowth = 0
+		sum.growth = 0
 	}
-	port.recordBound(now, sum.boundBps, sum.meanGrowth)
+	port.recordBound(now, sum.boundBps, sum.growth)
 	isPortQueue := sum.hasQueue && sum.isShared
 	if isPortQueue || !sum.hasQueue {
-		hasChanged = port.estimate.recordTest(sum.rateBps, sum.boundBps, isPortQueue, port.proof.isLimiting(now))
+		hasChanged = port.estimate.recordTest(sum.testOutcome, port.proof.isLimiting(now))
 	}
 	port.updateGuard(now)
 	wasConfirmed := port.isConfirmed

@@ -57,7 +57,7 @@ func (r *resource) recordBound(now time.Duration, boundBps float64, growth time.
 	isInsufficient := loadBps > boundBps*maxProvenUtilization
 	// A busy link is limited before its load reaches the bound, because that load may still be rising.
 	isRelevant := r.isBusy() || loadBps > boundBps*route.TargetUtilization
-	if growth >= minDelayGrowth && bestBps < r.estimate.declaredBps*healthyFactor &&
+	if growth >= minDelayGrowth && (isInsufficient || bestBps < r.estimate.declaredBps*healthyFactor) &&
 		(p.needsOvershoot(now) && isRelevant || r.estimate.isReduced() && isInsufficient) {
 		p.limitUntil = now + limitLifetime
 	}
