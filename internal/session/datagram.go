@@ -37,11 +37,11 @@ func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associa
 		return datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
 	}
 	tagOffset := len(datagram) - wire.TagSize
-	summary := append(s.summary[:0], datagram[:wire.HeaderSize]...)
-	summary = binary.BigEndian.AppendUint16(summary, uint16(len(datagram)))
-	summary = binary.BigEndian.AppendUint32(summary, crc32.ChecksumIEEE(datagram[:tagOffset]))
-	summary = wire.AppendAuthenticatedBytes(summary, datagram[wire.HeaderSize:tagOffset])
-	s.summary = append(summary, summaryPadding[:-len(summary)&(len(summaryPadding)-1)]...)
+	s.summary = append(s.summary[:0], datagram[:wire.HeaderSize]...)
+	s.summary = binary.BigEndian.AppendUint16(s.summary, uint16(len(datagram)))
+	s.summary = binary.BigEndian.AppendUint32(s.summary, crc32.ChecksumIEEE(datagram[:tagOffset]))
+	s.summary = wire.AppendAuthenticatedBytes(s.summary, datagram[wire.HeaderSize:tagOffset])
+	s.summary = append(s.summary, summaryPadding[:-len(s.summary)&(len(summaryPadding)-1)]...)
 	return s.summary, datagram[tagOffset:]
 }
 
