@@ -22,6 +22,8 @@ const (
 	// batches. Runners poll instead of waiting, because a wake-up takes as long as a batch.
 	loadInterval  = 4 * time.Millisecond
 	loadPerRunner = loadInterval / 2
+	// A further runner ends when the node has had no idle core for maxSaturationTime.
+	maxSaturationTime = 500 * time.Microsecond
 	// maxSpinTime outlasts one step of a batch. A runner parks only if the one before it is not running.
 	maxSpinTime = 300 * time.Microsecond
 )
@@ -211,11 +213,12 @@ func (w *Worker) readBatch(r *runner, mayWait bool) (BatchKind, error) {
 	return w.pipeline.source.ReadBatch(r.index, mayWait)
 }
 
-// startRunner adds a runner if the load needs one and a core is idle.
+// startRunner adds a runner if the load needs one. One core must stay idle, because the runtime
+// wakes the other workers only from there, or else every 10 ms.
 func (w *Worker) startRunner() {
 	p := &w.pipeline
 	index := bits.TrailingZeros32(^p.activeRunners.Load())
-	if index > int(p.maxRunnerIndex.Load()) || w.node.countIdleCores() <= 0 {
+	if index > int(p.maxRunnerIndex.Load()) || w.node.countIdleCores() < 2 {
 		return
 	}
 	p.activeRunners.Or(1 << index)
@@ -233,8 +236,12 @@ func (w *Worker) startRunner() {
 
 // runWhileLoaded ends at an error, which runner 0 then gets too.
 func (w *Worker) runWhileLoaded(r *runner) {
-	for r.index <= int(w.pipeline.maxRunnerIndex.Load()) && w.node.countIdleCores() >= 0 {
-		if w.runBatch(r, false, false) != nil {
+	for deadline := w.node.Now() + maxSaturationTime; r.index <= int(w.pipeline.maxRunnerIndex.Load()); {
+		now := w.node.Now()
+		if w.node.countIdleCores() > 0 {
+			deadline = now + maxSaturationTime
+		}
+		if now > deadline || w.runBatch(r, false, false) != nil {
 			break
 		}
 	}

@@ -81,7 +81,7 @@ func (s *rotatingSource) HandleBatch(bufferIndex int) {
 }
 
 func runOnAllRunners(t *testing.T, worker *Worker, source Source) {
-	worker.node.coreCount = MaxRunners
+	worker.node.coreCount = MaxRunners + 1
 	require.ErrorIs(t, worker.RunSource(&rotatingSource{Source: source, pipeline: &worker.pipeline}), net.ErrClosed)
 }
 
