@@ -110,7 +110,7 @@ second at stretch 1.29, on a shared machine. After them it passed on a quiet 8-c
 stretch 1.048, but one call changed path 4 times while stable. The machines differ, so the pass
 cannot be credited to the changes.
 
-## What is left
+## What the second design left
 
 - One path with one call and bursts of 2 or more sometimes takes over 3 s. The first design was faster
   there, because it counted every datagram of a burst as evidence.
@@ -127,3 +127,85 @@ cannot be credited to the changes.
 - `brownout` and `cable-cut` each passed their last run on a quiet 8-core machine. On a busy one, most
   runs broke `latency_stretch` in one to three isolated seconds, and those runs had packets that were
   90 to 350 ms late. Stalls that outlast the acknowledgement timeout are the likely cause.
+
+## Third design: evidence in proportion to the prior
+
+The second design kept calls on a lossy path for over 5 s in three cases: bursts of 4, exactly 2% loss,
+and many lossy paths among clean ones. On seeds 0 to 15, "leave" was 4.0 / over 10 s for a provider at 2%,
+3.3 / 6.6 s at 4% in bursts of 4, and 8.7 s for two halves of 30 PoPs (one seed).
+
+### The limits
+
+The emulator's loss is a Markov chain over datagrams, probes included. Loss p in bursts of b has a gap every
+b / p datagrams, and against 1% each gap adds ln r - 1 + 1/r to the log-likelihood ratio, with r = p / 1%.
+
+| Loss | Gaps for a ratio of 11 | Datagrams | At 3,000 a second | Mean time to the first gap at 100 a second |
+| --- | --- | --- | --- | --- |
+| 4% | 18 | 450 | 0.15 s | 0.25 s |
+| 3% | 26 | 870 | 0.3 s | 0.33 s |
+| 4% in bursts of 4 | 18 | 1,800 | 0.6 s | 1 s |
+| 2% | 58 | 2,900 | 1.0 s | 0.5 s |
+| 2% in bursts of 2 | 58 | 5,800 | 1.9 s | 1 s |
+
+So a node can afford that proof for a few paths, never for a hundred. And with one call on one path, bursts of 4
+cause no gap at all for 3 s in 5% of cases, and for 5 s in 0.7%. No test can start sooner.
+
+### Steps
+
+Leave times in seconds, on 8 to 24 seeds from 0. The 30-PoP column is one or two seeds. A row's changes went in
+together, and the liveness rules changed before step 5, so small differences mean nothing.
+
+| Step | Provider, 2% | Provider, 4% in bursts of 4 | Halves, 8 PoPs | Halves, 30 PoPs |
+| --- | --- | --- | --- | --- |
+| 1. Test against 1% and not 0.8%; count each gap of a train; 3,000 probes a second under calls; priorities; a sweep | 3.5 / 4.7 | 3.4 / 4.1 | 3.1 / 3.8 | |
+| 2. Incidents: after one full proof, the evidence that a verdict needs follows the measured background loss | 2.0 / 2.4 | 2.1 / 2.9 | 2.2 / 2.6 | 5.6 |
+| 3. One gap suffices in a sweep; first probes go before retests | 2.3 / 6.0 | 2.1 / 3.3 | 1.9 / 2.1 | 2.7, settled at 4.0 |
+| 4. The scope compares verdicts with the samples that they took | 1.8 / 6.5 | 2.4 / 3.8 | 1.9 / 2.5 | 2.5, settled at 2.5 |
+| 5. A sweep uses the background loss from before the fault | 1.7 / 3.1 | 2.6 / 3.8 | | |
+| 6. Ratios of 11 and 16, from 12 and 14; weak verdicts neither prolong an incident nor end a pool's verdict | 2.0 / 3.6 | 2.2 / 3.3 | | 2.8 |
+
+`TestLossStatistics` in `internal/link` runs one link with one call and a round trip of 100 ms, on enough seeds to
+see the tail. These are the percentages of verdicts within 3 s / 5 s, on 1,000 seeds (600 for step 5):
+
+| Loss | Second design | Step 5 | Step 6 and a fill of 200 a second |
+| --- | --- | --- | --- |
+| 3% in bursts of 2 | 83.0 / 98.4 | 95.2 / 100 | 99.6 / 100 |
+| 4% in bursts of 4 | 66.2 / 91.5 | 84.0 / 97.3 | 97.9 / 99.9 |
+| 2% | 70.2 / 96.2 | 92.7 / 99.2 | 98.4 / 99.9 |
+| 2% in bursts of 2 | 22.1 / 58.7 | 46.7 / 75.8 | 69.5 / 89.5 |
+| 0.9%: minutes with a wrong verdict | 0.3% | 0 | 0.3% |
+| 0.9% in bursts of 4: the same | 0.4% | 0 | 0 |
+
+The higher fill is the only change that costs datagrams on a clean network: 100 a second per path with a call, in
+the same four trains. It shares a budget with the scheduled probes, so a PoP of 120 adds only 200 a second, and most of
+its paths stay at step 5's figures.
+
+As real labs on 4 cores, `brownout` and chaos seeds 14 and 19 then passed, in one run each.
+
+### Failures and wrong guesses
+
+- The guess was that a better test and faster probes would do. Step 1 made the halves slower than before. A trace
+  showed the budget going into a full proof for each idle path, and into long tests of clean ones.
+- In step 2 at 30 PoPs, calls went from one untested path to the next. Each of those then had top priority, so many
+  first probes left only after 4.5 s, while about half of the budget went to paths that were already avoided.
+- Counting lossy against clean paths is biased: a gap shows sooner than its absence. The halves looked like a
+  whole lossy port, and the clean detours were avoided.
+- The background loss was first measured up to the present. At 2%, paths that had not yet got their verdict raised it
+  to 0.8%, which restored the full threshold.
+- With 0.5% on the other providers, wrong verdicts kept the incident alive and moved a call after 9 s. With 0.3%, the
+  recovery of wrongly judged paths ended a pool's verdict and sent calls back to a lossy path.
+- At 120 PoPs, each verdict of a sweep tested the link's other providers. That held every PoP at its ceiling for as
+  long as the loss lasted: 3,249 added datagrams a second. Without those tests, and with a shorter sweep, it is 1,195.
+- Three full-size probes lost by chance at 8% loss made a path narrow, and that erased its loss verdict. The verdicts
+  are now independent. Small MTUs are left no later.
+- Tests took a 1 Mbit/s path to 90%. They now pass the guard that bulk traffic passes.
+
+### What is left
+
+- At exactly 2%, one of 50 runs with a lossy provider took 5.5 s, and one of 27 earlier ones 6.2 s. Neither was traced.
+  2% in bursts is near what 3,000 probes a second can tell from 1% in 5 s.
+- Two halves of 60 PoPs took 4.8 s, so more PoPs will take over 5 s. Probing one path of each link first might help.
+- Loss costs more probes than in the second design: at 120 PoPs 3,127 and then 1,195 a second, against 1,994 and 554.
+  No real lab of that size has run with a lossy provider since.
+- Loss that starts together with background loss on the same port gets some wrong verdicts, because the earlier
+  background was 0.
