@@ -5,7 +5,7 @@
 Nearly every verdict came from the lab, whose checker shares the wire codec with the nodes and whose emulator limits
 bytes but not packets per host. [test/blackbox](../docs/guarantees.md#the-black-box-check) was written from the promises
 and the docs, without reading that checker. It uses kernel sockets behind real edges, the public API and a packet
-capture. Its tests modify a correct record in 24 ways and expect one kind of violation each.
+capture. Its tests modify a correct record in 26 ways and expect one kind of violation each.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
@@ -86,7 +86,7 @@ misdelivered, changed or duplicated, and all 240 TCP connections survived. 718,0
 or changed list; the two PoP hosts that lost power or were destroyed also lost their captures. The 74 violations are
 all `slow_recovery` in the bold row.
 
-## Findings
+## Findings on 48 machines
 
 ### Loss tests caused a congestion collapse (fixed)
 
@@ -105,19 +105,30 @@ budget, so once probes caused loss, nothing bounded them.
 The last row has a confounder. One PoP host had 35 to 43% steal time and an unresponsive tunnel in the first two runs, and
 was replaced before the third. The final code was therefore not tested beside such a host.
 
-### Sites stayed on a small group of PoPs that was cut off (fixed after the last run)
+### Sites stayed on a small group of PoPs that was cut off (fixed)
 
 A PoP was ready while it reached any other PoP. Five PoPs that reached only each other stayed ready, so their edges did
 not move to their working standby PoPs, and 74 flows stopped until the partition ended. This is more than the single
 failure that the 3 s promise covers, but the sites had connectivity.
 
 A PoP is now not ready while it reaches under half as many PoPs as it once did and none of those reaches any other.
-In virtual time, the same fault lasted for the whole 6 s before this change and under 3 s after it. It was not repeated on
-separate machines. A group of half the PoPs or more still keeps its sites.
+In virtual time, the same fault lasted for the whole 6 s before this change and under 3 s after it. The runs on
+97 machines repeat it. A group of half the PoPs or more still keeps its sites.
 
 ### A false alarm of the check (fixed)
 
 The first run also reported one loop and one mixed epoch. Each was two packets with counter 0, sent three minutes apart under
 sessions whose indexes had the same low byte. A packet's identity now includes 4 bytes of its ciphertext.
 
-The fix for a group of PoPs that is cut off (`5f52f9a`) came after the last check. It has a virtual-time test, and has not run on separate machines.
+## Full size on 97 machines
+
+Failure detection, loss tests, capacity, the forwarding pipeline and elections had all changed, so the check was repeated with
+the same nodes, delays and traffic. To remove the saturated tunnel, the 120 PoPs ran on 64 hosts, the six busiest alone, and the
+edges on 27. Every host had 4 cores. Of 94 candidate hosts, the 6 with the most steal time were left out. In the first run the busiest
+tunnel used 76% of a core. Steal time moved between hosts: the worst had 15% over a run, and 49% in one second.
+
+The check became stricter. The schedule gained a rolling restart of the busiest PoPs, in which every lost packet is a
+violation, and now lasts 285 s. A run in which no route's stretch is judged is incomplete.
+
+Two limits of the method remain. Linux counts the datagrams that the provider filter drops as a socket overflow, so during that
+outage the PoPs also see themselves as overloaded. The hosts that lose power and are later destroyed leave no capture.
