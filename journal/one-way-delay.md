@@ -33,3 +33,10 @@ In the lab, the last peer reported a killed PoP 1.1 s after the first. Meanwhile
 route by reaching the dead PoP through a peer that had not noticed. Declaring the PoP dead early would move
 all its traffic on a false alarm. So a PoP that any peer has lost since its own last report gets no new
 routes, and keeps those that still work.
+
+## An inbound queue moved the clock
+
+The round trip in a report includes the *latest* inbound delay. A queue at a PoP's port raises that on all its paths, so the median
+does not help, and the drift tracker followed it. Minimum filters then kept the low side of each swing in both directions, which made that
+PoP look like a shortcut: by up to 0.44 ms in the package's test. The fit now adds the two ends' reported minima when both report. Drift
+between the two reports costs at most 0.1 ms, and the test shows no negative error.

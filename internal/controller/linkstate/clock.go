@@ -83,7 +83,13 @@ func (d *Database) fitClocks(now time.Time) {
 		}
 		for to := range pop.peers {
 			if peer := &pop.peers[to]; peer.status.isReachable() && peer.bootID == bootIDs[to] {
-				difference := peer.estimateOffsetDifference()
+				fastest := peer.findFastestSample()
+				// Two minima make a steadier round trip than the reported one, which follows inbound queues.
+				if other := d.pops[to]; other.isReporting(now) && other.bootID == peer.bootID && other.peers[from].bootID == pop.bootID &&
+					other.peers[from].status.isReachable() {
+					fastest.roundTripMicros = fastest.rawMicros + other.peers[from].findFastestSample().rawMicros
+				}
+				difference := fastest.rawMicros - uint32(int32(fastest.roundTripMicros)/2)
 				fit.observations[to] = append(fit.observations[to], observation{from, difference})
 				fit.observations[from] = append(fit.observations[from], observation{to, -difference})
 			}
@@ -119,15 +125,15 @@ func (d *Database) findBootIDs() []uint32 {
 	return bootIDs
 }
 
-// estimateOffsetDifference uses a single report, so it is not affected by drift between reports.
-func (p *peerState) estimateOffsetDifference() uint32 {
-	fastest := delaySample{roundTripMicros: math.MaxUint32}
-	for provider, sample := range p.samples {
-		if p.status.states[provider] != solver.PathDown && sample.roundTripMicros < fastest.roundTripMicros {
+// findFastestSample requires a path that is not down.
+func (p *peerState) findFastestSample() delaySample {
+	var fastest *delaySample
+	for provider, state := range p.status.states {
+		if sample := &p.samples[provider]; state != solver.PathDown && (fastest == nil || int32(sample.rawMicros-fastest.rawMicros) < 0) {
 			fastest = sample
 		}
 	}
-	return fastest.rawMicros - fastest.roundTripMicros/2
+	return *fastest
 }
 
 // fitComponent assigns offsets in breadth-first order, and then refines them with all peers known.

@@ -26,6 +26,8 @@ type fixture struct {
 	silentPoPs []int
 	// ports is added to the reports of PoP 0.
 	ports []*controlv1.PortReport
+	// queueMicros is added to the round trips that PoP 0 reports.
+	queueMicros uint32
 }
 
 func newFixture(t testing.TB, topology *solver.Topology) *fixture {
@@ -46,6 +48,9 @@ func (f *fixture) runReports(duration time.Duration) (topology *solver.Topology)
 			report := f.BuildReport(index, sentAt)
 			if index == 0 {
 				report.Ports = f.ports
+				for row := range report.Paths.RoundTripsUs {
+					report.Paths.RoundTripsUs[row] += f.queueMicros
+				}
 			}
 			_, err := f.Update(report, startTime.Add(sentAt))
 			require.NoError(f.t, err)
@@ -243,4 +248,17 @@ func TestRiseThatJitterExplainsIsIgnored(t *testing.T) {
 		}
 		assert.InDelta(t, expected, filter.publishedMicros, 0)
 	}
+}
+
+// A reported round trip includes the latest inbound delay, which a queue at the PoP's port raises on all its paths.
+func TestInboundQueueDoesNotMakeAPoPABetterTransit(t *testing.T) {
+	f := newFixture(t, solvertest.NewMesh(6, 1e8, 1e9, func(_, _, _ int) int32 { return 10_000 }))
+	f.JitterMicros = 500
+	random, leastRoundTrip := rand.New(rand.NewPCG(4, 4)), int32(math.MaxInt32)
+	for range 120 {
+		f.queueMicros = random.Uint32N(2) * random.Uint32N(20_000)
+		measured := f.runReports(time.Millisecond)
+		leastRoundTrip = min(leastRoundTrip, measured.Path(1, 0, 0).DelayMicros+measured.Path(0, 1, 0).DelayMicros)
+	}
+	assert.Greater(t, leastRoundTrip, int32(19_900))
 }
