@@ -166,3 +166,5 @@ a compaction has two log files for a moment, about 62 MB against a limit of 51. 
 The figures are from a 33-minute run at that rate, in which all 55 growth checks passed. That run says nothing about the promises.
 It ran at low priority beside compilers, was not `valid` (43 ms of lateness) and broke four of them. It also had seven elections
 without a fault in its first 6 minutes, and none in the other 27.
+
+One case is not run: flows of 0.5 packets a second in a crash loop without an earlier restart. Two kills 2 s apart can take two consecutive packets of such a flow.

@@ -47,3 +47,9 @@ The capacity estimator took jitter for a queue, and measured 100 Mbit/s paths as
 overtake each other, so on a busy path all of them wait behind a late one, and every idle path looks faster. A PoP now reports how much
 its jitter can explain: three times the mean change between samples, less 8 ms. Subtracting 5, 10 and 13 ms gave 0, 1 and 0 failures in 10
 runs. The price is that a real rise within that bound goes unseen while the jitter lasts.
+
+## Gains that are not worth a hop
+
+On 97 machines in three regions, all routes between two regions were equal to within 2 ms. The solver took the exact minimum, so routes
+averaged up to 5 PoPs, and one PoP carried 68% of the calls and overflowed. A cost of 0.5 ms per hop would stop that, but it would take the
+whole margin of a short route. Instead a new route drops the transit PoPs that gain less than the 2% which it may lose anyway.

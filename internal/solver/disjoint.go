@@ -39,14 +39,14 @@ func (s *searcher) keepOrFindRoute(previous hopList, q query) hopList {
 
 // reserveProvider returns best, unless it leaves no provider for a second copy and a route of
 // nearly the same delay does.
-func (s *searcher) reserveProvider(best hopList, q query) hopList {
+func (s *searcher) reserveProvider(best hopList, q query, bestCost cost) hopList {
 	if s.hasDisjointRoute(&best) {
 		return best
 	}
 	for provider := range s.ProviderCount {
 		q.excludedProviders = 1 << provider
 		list, listCost := s.findRoute(&q)
-		if !list.isEmpty() && activeTolerance.accepts(listCost, s.computeCost(&best)) && s.hasDisjointRoute(&list) {
+		if !list.isEmpty() && activeTolerance.accepts(listCost, bestCost) && s.hasDisjointRoute(&list) {
 			return list
 		}
 	}
@@ -59,7 +59,7 @@ func (s *searcher) blocksSecondCopy(class Class, p *pair, first *hopList) bool {
 	if !class.HasTwoCopies || first.hopCount == 1 || s.hasDisjointRoute(first) {
 		return false
 	}
-	replacement := s.reserveProvider(p.shortest, p.newQuery(0, 0))
+	replacement := s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
 	return s.hasDisjointRoute(&replacement)
 }
 

@@ -131,7 +131,7 @@ func (s *searcher) buildIdleRoute(class Class, p *pair, previous []route.Route) 
 		built.LimitBps = selectLimit(0, s.computeIdleHeadroom(&a.list), installed.LimitBps)
 	} else {
 		if !idleTolerance.accepts(s.computeCost(&a.list), p.shortestCost) || s.blocksSecondCopy(class, p, &a.list) {
-			a.list = s.adaptProviders(class, p.shortest, p.newQuery(0, 0))
+			a.list = s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
 		}
 		built.LimitBps = s.computeLatencyLimit(&a.list)
 	}

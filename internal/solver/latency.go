@@ -10,8 +10,6 @@ var (
 	adoptionTolerance = tolerance{percent: 2, micros: 250}
 	// idleTolerance is wider because an idle path has few delay samples, and so more noise.
 	idleTolerance = tolerance{percent: 8, micros: 800}
-	// diversityTolerance is the delay that a route may gain from alternating its providers.
-	diversityTolerance = tolerance{percent: 1}
 )
 
 const (
@@ -24,8 +22,6 @@ const (
 	unlimitedUtilization = 1e12
 
 	maxImprovementRounds = 16
-	// longHopMicros is the delay from which a hop holds enough packets to lengthen an outage.
-	longHopMicros = 10_000
 )
 
 // placeLatencyClass puts whole flows on the shortest route with spare capacity. Each placement is
@@ -92,7 +88,7 @@ func (s *searcher) addFlows(class Class, p *placement, utilization float64, curr
 			return limit.accepts(s.computeCost(&a.list), bestCost) && s.satisfies(&a.list, &q)
 		})
 		if index < 0 {
-			if list = s.adaptProviders(class, list, q); s.computeCost(&list) < currentCost {
+			if list = s.adaptRoute(class, list, q); s.computeCost(&list) < currentCost {
 				index = p.ensureAllocation(list)
 			}
 		}
@@ -124,37 +120,4 @@ func (s *searcher) improvePlacement(class Class, p *placement) (hasMoved bool) {
 		hasMoved = hasMoved || p.countFlows(current.rateBps-remainingBps) > 0
 	}
 	return hasMoved
-}
-
-// adaptProviders trades a little delay of the best answer to q for resilience to a provider outage.
-func (s *searcher) adaptProviders(class Class, best hopList, q query) hopList {
-	switch {
-	case best.hopCount == 1:
-		return best
-	case class.HasTwoCopies:
-		return s.reserveProvider(best, q)
-	default:
-		return s.alternateProviders(best, q)
-	}
-}
-
-// alternateProviders avoids one provider on consecutive long hops, so that its outage needs a
-// repair at only one of them.
-func (s *searcher) alternateProviders(list hopList, q query) hopList {
-	bestCost := s.computeCost(&list)
-	for index := uint8(1); index < list.hopCount; index++ {
-		provider := list.providers[index]
-		if provider != list.providers[index-1] ||
-			min(s.Path(list.getHop(index-1)).DelayMicros, s.Path(list.getHop(index)).DelayMicros) < longHopMicros {
-			continue
-		}
-		q.excludedProviders = 1 << provider
-		other, pathCost := s.selectProvider(int(list.pops[index]), int(list.pops[index+1]), &q)
-		candidate := list
-		candidate.providers[index] = uint8(other)
-		if pathCost < infiniteCost && diversityTolerance.accepts(s.computeCost(&candidate), bestCost) {
-			list = candidate
-		}
-	}
-	return list
 }

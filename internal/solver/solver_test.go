@@ -196,3 +196,16 @@ func TestHeadlessLoadIsCounted(t *testing.T) {
 	assert.Equal(t, "2 -1-> 3", f.solveVoiceRoute(2, 3))
 	assert.NotContains(t, f.Previous, wire.PoPID(1))
 }
+
+func TestTransitNeedsAClearGain(t *testing.T) {
+	for directMicros, expectedPoPCount := range map[int32]int{40_600: 2, 41_000: 3} {
+		f := newFixture(solvertest.NewMesh(3, 1e8, 1e9, func(from, to, _ int) int32 {
+			if from+to == 2 {
+				return directMicros
+			}
+			return 20_000
+		}))
+		f.addDemand(1, 3, solvertest.Voice, 1, 1e5)
+		assert.Equal(t, expectedPoPCount, f.solveEntry(1, 3, solvertest.Voice).Routes[0].Segments.Len())
+	}
+}
