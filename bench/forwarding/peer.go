@@ -91,8 +91,9 @@ func (p *peer) queuePacket(sent *flow, size int) {
 func (p *peer) HandleRecord(_ *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
 	switch recordType {
 	case wire.RecordPacket:
-		record, _ := wire.ParseAccessPacket(value)
-		p.shard.checkPacket(p.index, record.Packet)
+		if record, reason := p.tested.AcceptPacket(value); reason != drop.SecondCopy {
+			p.shard.checkPacket(p.index, record.Packet)
+		}
 	case wire.RecordRouted:
 		header, payload, ok := wire.ParseRouteHeader(value)
 		if ok {
