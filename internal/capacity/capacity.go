@@ -29,7 +29,7 @@ type Node struct {
 	ports      [wire.MaxProviders]port
 	nextPollAt atomic.Int64
 	// exemptionTimes is indexed by flow label.
-	exemptionTimes [1024]atomic.Int64
+	exemptionTimes [4096]atomic.Int64
 
 	// mutex guards the rest of Node and every outbound, apart from atomic fields.
 	mutex       sync.Mutex
@@ -158,7 +158,7 @@ func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderI
 // ExemptsPacket may admit a packet that AdmitsBulk has refused. Each flow gets priority for a few
 // packets a second, so that a slow flow has no outage while most bulk is dropped.
 func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
-	const interval, tolerance = time.Second, 2.5
+	const interval, tolerance = 600 * time.Millisecond, 2.5
 	exemptedAt := &n.exemptionTimes[flowLabel%uint32(len(n.exemptionTimes))]
 	// The random part keeps the first of two periodic flows with the same index from always winning.
 	if now-time.Duration(exemptedAt.Load()) < interval/2+rand.N(interval) || !n.admitsPacket(now, peer, provider, isPlanned, tolerance) {

@@ -57,12 +57,12 @@ func (r *resource) recordBound(now time.Duration, boundBps float64, growth time.
 	isInsufficient := loadBps > boundBps*maxProvenUtilization
 	// A busy link is limited before its load reaches the bound, because that load may still be rising.
 	isRelevant := r.isBusy() || loadBps > boundBps*route.TargetUtilization
-	if growth >= minDelayGrowth && (isInsufficient || bestBps < r.estimate.declaredBps*healthyFactor) &&
-		(p.needsOvershoot(now) && isRelevant || r.estimate.isReduced() && isInsufficient) {
+	isFarBelow := bestBps < capacityBps*confirmationFactor
+	isRetestFailure := p.needsOvershoot(now) && bestBps < capacityBps*healthyFactor
+	if growth >= minDelayGrowth && isRelevant && r.needsOvershoot(now) && (isInsufficient || isFarBelow || isRetestFailure) {
 		p.limitUntil = now + limitLifetime
 	}
-	if isInsufficient && (p.wasInsufficient || growth > minDelayGrowth/2) ||
-		r.isBusy() && growth > 2*minDelayGrowth && boundBps < capacityBps*confirmationFactor {
+	if isInsufficient && (p.wasInsufficient || growth > minDelayGrowth/2) || r.isBusy() && growth > 2*minDelayGrowth && isFarBelow {
 		p.requestRetest(now)
 	}
 	p.boundsBps, p.wasInsufficient = [2]float64{boundBps, p.boundsBps[0]}, isInsufficient

@@ -10,7 +10,7 @@ import (
 
 // TargetUtilization is the load up to which routes are planned. The 4.5 points below the 85% limit
 // absorb load tests and errors in measured demand and capacity.
-const TargetUtilization = 0.805
+const TargetUtilization = 0.808
 
 // Table is one ingress PoP's part of an epoch. It is immutable once published.
 type Table struct {

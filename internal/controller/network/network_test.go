@@ -113,7 +113,7 @@ func TestExplanationNamesTheCause(t *testing.T) {
 			return true
 		}
 		model.Run(time.Second)
-		assert.Regexp(t, `Route 2 is .* no capacity for another flow: the path from p0 to p1 on a.* 80%`, explainClass("voice"))
+		assert.Regexp(t, `Route 2 is .* no capacity for another flow: the path from p0 to p1 on a.* 81%`, explainClass("voice"))
 		assert.Contains(t, explainClass("bulk"), "offers 1000.0 Mbit/s and its fair share is 54.")
 		routes := callService(t, s.GetRoutes, &vasterlinev1.GetRoutesRequest{Ingress: "p0", Egress: "p2"})
 		require.Len(t, routes.Classes, 3)
