@@ -25,7 +25,7 @@ func newDrainCommand() *cobra.Command {
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, true),
 			query:     &vasterlinev1.GetNetworkStatusRequest{Pop: name},
-			describePending: func(status *vasterlinev1.GetNetworkStatusResponse) string {
+			describePending: func(status *vasterlinev1.GetNetworkStatusResponse, _ *rolloutTarget) string {
 				return describeDrain(status.Pops[0], *provider)
 			},
 			completionMessage: formatDrainTarget(name, *provider) + " is drained and safe to stop",
@@ -60,8 +60,8 @@ func newUndrainCommand() *cobra.Command {
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, false),
 			query:     &vasterlinev1.GetNetworkStatusRequest{},
-			describePending: func(status *vasterlinev1.GetNetworkStatusResponse) string {
-				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == name && isPoPReady(pop, status) }
+			describePending: func(status *vasterlinev1.GetNetworkStatusResponse, target *rolloutTarget) string {
+				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == name && target.isPoPReady(pop, status) }
 				if object.GetIdentity() != nil && !slices.ContainsFunc(status.Pops, isReady) {
 					return "pop " + name + " is not up with the current routes"
 				}

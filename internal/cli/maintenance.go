@@ -22,7 +22,7 @@ type maintenanceStep struct {
 	operation *vasterlinev1.Operation
 	query     *vasterlinev1.GetNetworkStatusRequest
 	// describePending returns what the step waits for once the PoPs of query have the write, or "".
-	describePending   func(*vasterlinev1.GetNetworkStatusResponse) string
+	describePending   func(*vasterlinev1.GetNetworkStatusResponse, *rolloutTarget) string
 	completionMessage string
 }
 
@@ -69,14 +69,15 @@ func (c *apiCall) waitUntilComplete(ctx context.Context, describePending func(co
 }
 
 func (c *apiCall) waitForStep(ctx context.Context, step *maintenanceStep, revision uint64) error {
+	target := &rolloutTarget{revision: revision}
 	return c.waitUntilComplete(ctx, func(ctx context.Context) (string, error) {
 		status, err := client.Call(ctx, c.Network.GetNetworkStatus, step.query)
-		if err != nil || status.Revision < revision {
+		if err != nil || !target.resolveEpoch(status) {
 			return "the change has not reached the route planner", err
 		}
 		pending := describeRollout(status, revision)
 		if pending == "" {
-			pending = step.describePending(status)
+			pending = step.describePending(status, target)
 		}
 		return pending, nil
 	})

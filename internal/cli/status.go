@@ -21,7 +21,9 @@ func newStatusCommand() *cobra.Command {
 	shouldWait := command.Flags().Bool("wait", false, "first wait until every replica votes and every joined PoP is up with the current routes")
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
 		if *shouldWait {
-			if err := call.waitUntilComplete(ctx, call.describeUnreadyNodes); err != nil {
+			var target rolloutTarget
+			describePending := func(ctx context.Context) (string, error) { return call.describeUnreadyNodes(ctx, &target) }
+			if err := call.waitUntilComplete(ctx, describePending); err != nil {
 				return err
 			}
 		}
@@ -49,13 +51,15 @@ func (c *apiCall) printStatus(ctx context.Context) error {
 		formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network))
 }
 
-func (c *apiCall) describeUnreadyNodes(ctx context.Context) (string, error) {
+// describeUnreadyNodes sets a zero target to the current revision.
+func (c *apiCall) describeUnreadyNodes(ctx context.Context, target *rolloutTarget) (string, error) {
 	network, networkErr := client.Call(ctx, c.Network.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{})
 	cluster, clusterErr := c.getClusterStatus(ctx)
 	pops, listErr := c.List(ctx, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindPop})
 	if err := cmp.Or(networkErr, clusterErr, listErr); err != nil {
 		return "", err
 	}
+	target.revision = cmp.Or(target.revision, max(cluster.Revision, network.Revision))
 	var names []string
 	for _, replica := range cluster.Replicas {
 		if !replica.Voter || !replica.Reachable || replica.Recovering {
@@ -64,7 +68,7 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context) (string, error) {
 	}
 	isReady := map[string]bool{}
 	for _, pop := range network.Pops {
-		isReady[pop.Name] = isPoPReady(pop, network) && network.Revision >= cluster.Revision
+		isReady[pop.Name] = target.isPoPReady(pop, network)
 	}
 	for _, object := range pops {
 		if pop := object.GetPop(); pop.Identity != nil && !isReady[pop.Name] {
@@ -75,12 +79,6 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	return abbreviateList(names, 5) + " not ready", nil
-}
-
-// isPoPReady accepts an isolated PoP if there is no other one to reach it.
-func isPoPReady(pop *vasterlinev1.PopStatus, network *vasterlinev1.GetNetworkStatusResponse) bool {
-	isUp := pop.State == vasterlinev1.PopStatus_UP || pop.State == vasterlinev1.PopStatus_ISOLATED && network.ReportingPopCount == 1
-	return isUp && pop.HasCurrentEpoch && pop.HasCurrentRevision
 }
 
 func formatClusterStatus(status *vasterlinev1.GetStatusResponse) string {

@@ -50,6 +50,16 @@ func (e Epoch) Term() uint32 { return uint32(e>>epochSequenceBits) & (1<<epochTe
 // Sequence returns the epoch's number within its term.
 func (e Epoch) Sequence() uint32 { return uint32(e) }
 
+// ParseEpoch is the inverse of Epoch.String. It returns 0, which precedes every epoch, for other text.
+func ParseEpoch(text string) Epoch {
+	var generation uint8
+	var term, sequence uint32
+	if _, err := fmt.Sscanf(text, "%d.%d.%d", &generation, &term, &sequence); err != nil {
+		return 0
+	}
+	return NewEpoch(generation, term, sequence)
+}
+
 func (e Epoch) String() string {
 	return fmt.Sprintf("%d.%d.%d", e.Generation(), e.Term(), e.Sequence())
 }

@@ -317,15 +317,18 @@ type GetNetworkStatusResponse struct {
 	// PoPs with a fresh report.
 	ReportingPopCount uint32 `protobuf:"varint,4,opt,name=reporting_pop_count,json=reportingPopCount,proto3" json:"reporting_pop_count,omitempty"`
 	// Reporting PoPs that have installed an epoch of this leader, and all that are over 1 s old.
-	CurrentEpochPopCount    uint32 `protobuf:"varint,5,opt,name=current_epoch_pop_count,json=currentEpochPopCount,proto3" json:"current_epoch_pop_count,omitempty"`
+	CurrentEpochPopCount uint32 `protobuf:"varint,5,opt,name=current_epoch_pop_count,json=currentEpochPopCount,proto3" json:"current_epoch_pop_count,omitempty"`
+	// Reporting PoPs that have installed all revisions that are over 1 s old.
 	CurrentRevisionPopCount uint32 `protobuf:"varint,6,opt,name=current_revision_pop_count,json=currentRevisionPopCount,proto3" json:"current_revision_pop_count,omitempty"`
 	// Directed paths between configured ports.
 	PathCount         uint32       `protobuf:"varint,7,opt,name=path_count,json=pathCount,proto3" json:"path_count,omitempty"`
 	UpPathCount       uint32       `protobuf:"varint,8,opt,name=up_path_count,json=upPathCount,proto3" json:"up_path_count,omitempty"`
 	DegradedPathCount uint32       `protobuf:"varint,9,opt,name=degraded_path_count,json=degradedPathCount,proto3" json:"degraded_path_count,omitempty"`
 	Pops              []*PopStatus `protobuf:"bytes,10,rep,name=pops,proto3" json:"pops,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The newest revision that `epoch` reflects.
+	PlannedRevision uint64 `protobuf:"varint,11,opt,name=planned_revision,json=plannedRevision,proto3" json:"planned_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNetworkStatusResponse) Reset() {
@@ -426,6 +429,13 @@ func (x *GetNetworkStatusResponse) GetPops() []*PopStatus {
 		return x.Pops
 	}
 	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetPlannedRevision() uint64 {
+	if x != nil {
+		return x.PlannedRevision
+	}
+	return 0
 }
 
 type PopStatus struct {
@@ -2106,7 +2116,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"#vasterline/v1/network_service.proto\x12\rvasterline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"D\n" +
 	"\x17GetNetworkStatusRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x17\n" +
-	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xae\x03\n" +
+	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xd9\x03\n" +
 	"\x18GetNetworkStatusResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
@@ -2119,7 +2129,8 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\rup_path_count\x18\b \x01(\rR\vupPathCount\x12.\n" +
 	"\x13degraded_path_count\x18\t \x01(\rR\x11degradedPathCount\x12,\n" +
 	"\x04pops\x18\n" +
-	" \x03(\v2\x18.vasterline.v1.PopStatusR\x04pops\"\xf9\x04\n" +
+	" \x03(\v2\x18.vasterline.v1.PopStatusR\x04pops\x12)\n" +
+	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\"\xf9\x04\n" +
 	"\tPopStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1a\n" +

@@ -67,6 +67,37 @@ func TestStatusPathsAndEventsFollowFailures(t *testing.T) {
 	})
 }
 
+func TestOnlyAStalledPoPIsOutdatedUnderContinuousWrites(t *testing.T) {
+	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
+		model.EditReport = func(report *controlv1.Report) bool {
+			if report.Pop == 3 {
+				report.Revision = 1
+			}
+			return true
+		}
+		for range 15 {
+			model.Run(time.Millisecond)
+			model.ApplyConfig()
+		}
+		for _, pop := range callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{}).Pops {
+			assert.Equal(t, pop.Id != 3, pop.HasCurrentRevision, pop.Name)
+		}
+	})
+}
+
+func TestPlannedRevisionWaitsForTheSolve(t *testing.T) {
+	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
+		model.Topology.PoPs[1].Drained = true
+		model.ApplyConfig()
+		before := callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{})
+		assert.Less(t, before.PlannedRevision, before.Revision)
+		model.Run(time.Second)
+		after := callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{})
+		assert.Equal(t, before.Revision, after.PlannedRevision)
+		assert.NotEqual(t, before.Epoch, after.Epoch)
+	})
+}
+
 func TestDrainIsSafeOnlyOnceNoTrafficCanArrive(t *testing.T) {
 	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
 		getStatus := func(silentPoP uint32, packetsPerSecond uint64) *vasterlinev1.PopStatus {

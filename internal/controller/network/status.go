@@ -17,7 +17,8 @@ const drainNoticeTime = 1500 * time.Millisecond
 
 func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
-		Epoch: snapshot.Epoch.String(), Revision: snapshot.Version.Revision, PopCount: uint32(len(snapshot.PoPs)),
+		Epoch: snapshot.Epoch.String(), Revision: snapshot.Version.Revision, PlannedRevision: snapshot.PlannedVersion.Revision,
+		PopCount: uint32(len(snapshot.PoPs)),
 	}
 	for _, provider := range snapshot.Providers {
 		counts := snapshot.CountPaths(int(provider.Id))
@@ -62,7 +63,7 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 		status.ConnectedSiteCount = uint32(len(report.ConnectedSites))
 		status.CustomerPacketsPerSecond = report.CustomerPacketsPerSecond
 		status.HasCurrentEpoch = snapshot.Tables[id] != nil && wire.Epoch(report.Epoch) >= snapshot.SettledEpoch
-		status.HasCurrentRevision = !report.GetVersion().IsBefore(snapshot.Version)
+		status.HasCurrentRevision = !report.GetVersion().IsBefore(snapshot.SettledVersion)
 	}
 	for _, provider := range snapshot.Providers {
 		if snapshot.Topology.PoPs[index].Ports[provider.Id].OutboundBps > 0 {

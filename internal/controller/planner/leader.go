@@ -21,7 +21,7 @@ const (
 	minSolveInterval = 200 * time.Millisecond
 	// warmUpTimeout bounds a new leader's wait for PoPs that are running but do not report.
 	warmUpTimeout = 2 * time.Second
-	// rolloutTime covers the delivery of an epoch and the next report.
+	// rolloutTime covers the delivery of an epoch or revision, and the next report.
 	rolloutTime = time.Second
 
 	maxEpochLogSize = 256 << 20
@@ -33,13 +33,14 @@ type leader struct {
 	publish  func(map[wire.PoPID]*route.Table)
 	epochLog *route.Log
 
-	database      *linkstate.Database
-	appliedConfig *Config
-	classes       []solver.Class
-	ingresses     map[wire.PoPID]*ingress
-	tables        map[wire.PoPID]*route.Table
-	epoch         wire.Epoch
-	publishedAt   time.Time
+	database       *linkstate.Database
+	appliedConfig  *Config
+	appliedVersion Version
+	classes        []solver.Class
+	ingresses      map[wire.PoPID]*ingress
+	tables         map[wire.PoPID]*route.Table
+	epoch          wire.Epoch
+	publishedAt    time.Time
 	// publishTimes holds those of the epochs after the settled one, oldest first.
 	publishTimes []time.Time
 	// previous is nil until the first solve.
@@ -106,6 +107,7 @@ func (p *Planner) Run(ctx context.Context, generation uint8, term uint32, publis
 func (l *leader) readInput() (isUrgent bool) {
 	l.mutex.Lock()
 	config := l.config
+	l.appliedVersion = l.version
 	var reports []ReceivedReport
 	for id, report := range l.reports {
 		if state := l.ingresses[id]; state == nil || state.report != report.Report {
@@ -169,7 +171,7 @@ func (l *leader) solve(now time.Time) {
 		maps.Copy(l.tables, plan.Tables)
 	}
 	snapshot := &Snapshot{
-		Config: l.appliedConfig, Topology: input.Topology, Plan: plan,
+		Config: l.appliedConfig, PlannedVersion: l.appliedVersion, Topology: input.Topology, Plan: plan,
 		Tables: maps.Clone(l.tables), Epoch: l.epoch, SettledEpoch: l.findSettledEpoch(now),
 	}
 	l.setDrainProgress(now, snapshot)

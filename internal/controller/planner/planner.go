@@ -35,6 +35,13 @@ type Planner struct {
 	installed map[wire.PoPID]*route.Table
 	snapshot  *Snapshot
 	events    []*vasterlinev1.NetworkEvent
+	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
+	replacedVersions []replacedVersion
+}
+
+type replacedVersion struct {
+	Version
+	replacedAt time.Time
 }
 
 // ReceivedReport is a PoP's latest report.
@@ -65,12 +72,22 @@ func New(options Options) *Planner {
 // objects of update.
 func (p *Planner) ApplyConfig(update *vasterlinev1.ConfigUpdate) {
 	p.changeInput(func() {
+		p.expireVersions()
+		if p.version != (Version{}) {
+			p.replacedVersions = append(p.replacedVersions, replacedVersion{p.version, time.Now()})
+		}
 		p.version = Version{update.Generation, update.Revision}
 		p.config = p.config.apply(update)
 		for _, object := range update.Deleted { // A new PoP may reuse the ID.
 			delete(p.reports, wire.PoPID(object.GetPop().GetId()))
 		}
 	})
+}
+
+func (p *Planner) expireVersions() {
+	for len(p.replacedVersions) > 0 && time.Since(p.replacedVersions[0].replacedAt) > rolloutTime {
+		p.replacedVersions = p.replacedVersions[1:]
+	}
 }
 
 // HandleReport retains a report, whose PoP ID the caller has authenticated.
@@ -104,6 +121,13 @@ func (p *Planner) GetSnapshot() *Snapshot {
 	snapshot := *p.snapshot
 	snapshot.Version, snapshot.Reports = p.version, maps.Clone(p.reports)
 	snapshot.HasPendingDrain = p.config.DrainVersion != snapshot.DrainVersion
+	if p.config == snapshot.Config {
+		snapshot.PlannedVersion = p.version
+	}
+	snapshot.SettledVersion = p.version
+	if p.expireVersions(); len(p.replacedVersions) > 0 {
+		snapshot.SettledVersion = p.replacedVersions[0].Version
+	}
 	return &snapshot
 }
 

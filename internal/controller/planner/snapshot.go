@@ -28,7 +28,11 @@ type Snapshot struct {
 
 	// These may be newer than the plan.
 	Version Version
-	Reports map[wire.PoPID]ReceivedReport
+	// PlannedVersion is the newest version that Epoch reflects.
+	PlannedVersion Version
+	// SettledVersion is the newest version that the PoPs have had time to install and report.
+	SettledVersion Version
+	Reports        map[wire.PoPID]ReceivedReport
 	// HasPendingDrain is set when Version has a drain or undrain that Config lacks.
 	HasPendingDrain bool
 }

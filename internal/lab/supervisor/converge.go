@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,9 +27,17 @@ func (l *Lab) getNetworkStatus(ctx context.Context, pop string) (*vasterlinev1.G
 
 // waitForPoPs waits until every PoP knows the sites' keys, so that no edge's first handshake fails.
 func (l *Lab) waitForPoPs(ctx context.Context) error {
+	var revision uint64
 	return l.waitUntil(ctx, func() (string, error) {
-		status, err := l.getNetworkStatus(ctx, l.pops[0].name)
-		return describeCount(len(l.pops)-int(status.GetCurrentRevisionPopCount()), "PoPs to install the configuration"), err
+		status, err := l.getNetworkStatus(ctx, "")
+		revision = cmp.Or(revision, status.GetRevision())
+		pendingCount := len(l.pops)
+		for _, pop := range status.GetPops() {
+			if pop.GetRevision() >= revision {
+				pendingCount--
+			}
+		}
+		return describeCount(pendingCount, "PoPs to install the configuration"), err
 	})
 }
 
