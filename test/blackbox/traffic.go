@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -13,11 +14,13 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
 )
 
 const (
-	trafficPort  = 6000
-	headerLength = 8
+	trafficPort       = 6000
+	headerLength      = 8
+	receiveBufferSize = 4 << 20
 	// maxPause is the delay, beyond the flow's interval, that starts a new arrival.
 	maxPause = 50 * time.Millisecond
 )
@@ -56,6 +59,9 @@ func recordTraffic(c clock, arguments []string) (*record, error) {
 		return nil, err
 	}
 	defer socket.Close()
+	if err := setReceiveBuffer(socket); err != nil {
+		return nil, err
+	}
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: trafficPort})
 	if err != nil {
 		return nil, err
@@ -109,6 +115,18 @@ type datagramWriter struct {
 
 func (w datagramWriter) Write(payload []byte) (int, error) {
 	return w.WriteToUDPAddrPort(payload, w.destination)
+}
+
+// setReceiveBuffer keeps a pause of the host from counting as loss: the default buffer holds about 150 packets.
+func setReceiveBuffer(socket *net.UDPConn) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return errors.Join(socket.SetReadBuffer(receiveBufferSize), raw.Control(func(fd uintptr) {
+		// Without CAP_NET_ADMIN this fails, and net.core.rmem_max remains the limit.
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferSize)
+	}))
 }
 
 func openFlow(f flow) (io.WriteCloser, error) {

@@ -64,6 +64,27 @@ func TestRollingRestartWithoutPausesLosesNothing(t *testing.T) {
 	})
 }
 
+func TestUndrainDuringASlowRestartLosesNothing(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 8, siteCount: 16, workerCount: 2}, func(b *backbone) {
+		for remote := 1; remote < len(b.pops); remote++ {
+			for _, site := range b.listSitesAt(0) {
+				b.startFlow(voice, remote, site)
+			}
+			b.startFlow(voice, 0, remote)
+		}
+		time.Sleep(2 * time.Second)
+		b.assertNoLoss(observeFlows(b.flows, 3*time.Second, func() {
+			b.setDrained(0, true)
+			require.True(b.t, b.waitUntilSafeToStop(0))
+			b.pops[0].stop()
+			time.Sleep(200 * time.Millisecond)
+			b.setDrained(0, false)
+			b.startPoP(0)
+		}))
+	})
+}
+
 func TestIdleSitesHaveLeftWhenADrainEnds(t *testing.T) {
 	for _, isPort := range []bool{false, true} {
 		t.Run(fmt.Sprint("port=", isPort), func(t *testing.T) {
