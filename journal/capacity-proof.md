@@ -50,3 +50,28 @@ Storing the estimates was not built: it fails with a lost disk, and for a cut du
   thresholds of two packets did not end that. Allowances froze the old division while the controller planned a new
   one. Spare capacity now goes to the paths that use their allowance. With that, the longest gap of six virtual runs was
   1.8 to 2.9 s, and 1.2 to 2.2 s once each flow also had priority for an occasional packet.
+
+## A false bound stopped all bulk
+
+On 97 machines, five PoPs could send only to each other for 8 s. Two bulk flows from their sites recovered in under a
+second, and 5.0 s after the cut delivered nothing for 3.25 s, until about the time of the repair. Calls were unaffected.
+
+The first guesses were a 5 s timer in failover that ends the diversion, and the solver's limits. Both times were
+coincidences: in virtual time, bulk survives 12 s of the same fault with one gap of 1.03 s. The standby PoP had counted 634
+`utilization_limit` drops, which is what these two flows and one of its own lost in those seconds. It had also counted
+receive overflows, and the outage lasted one `limitLifetime` (3.27 s). No metric records the bound, so the rest is inferred:
+delay during load tests put the bound near the load, and the limit under the calls alone. The guard's backlog then stays
+above the threshold of packets with priority too, and the controller is not told of a bound.
+
+The reproduction has 8 Mbit/s of calls on a 1 Gbit/s port, and adds 30 and 50 ms of delay in turn during nine load tests.
+
+| Option | Longest gap of bulk, six seeds |
+| --- | --- |
+| Before | Outbound port 6.6 to 6.8 s, inbound 6.9 to 7.1 s: until the test ended |
+| Packets with priority pass a limit that only the bound calls for, up to 1% of the estimate (kept) | 0.85 to 1.11 s |
+| They pass every limit | Not built: it puts bulk on a link that is known to be over 85% |
+| No limit from a bound under the load of the latency classes | Not built: after a real cut, all bulk would stay until three tests agree |
+
+The flows still lose about 93% as many packets: the change ends the outage, not the false limit. With 30 ms in every
+test, three tests agreed and set the estimate to 6.9 Mbit/s. That cannot be told from a real cut, and on the only
+provider of the reproduction, bulk stopped for the remaining 4.8 to 5.6 s.

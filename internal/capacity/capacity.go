@@ -22,6 +22,9 @@ const (
 	guardUtilization = 0.838
 	// guardBurst absorbs batching. It adds nothing to the rate of a sustained overload.
 	guardBurst = 20 * time.Millisecond
+	// reserveFraction of the estimate is left for exempt packets under an unconfirmed limit. With
+	// guardUtilization, it is still under 85%.
+	reserveFraction = 0.01
 )
 
 // Node holds the ports of one PoP. It is safe for concurrent use, and the zero value is ready.
@@ -68,7 +71,12 @@ type Sender interface {
 }
 
 // guard counts all traffic, and polices bulk.
-type guard struct{ qos.Bucket }
+type guard struct {
+	qos.Bucket
+	// isUnconfirmed is set while the rate may be timing noise. The latency classes alone may then
+	// exceed it, and the controller does not know that it should move the bulk.
+	isUnconfirmed atomic.Bool
+}
 
 // getBurst varies by at least two packets as tolerance goes from 0 to 1. With a fixed threshold, a
 // slight overload of periodic flows would drop the same flow every time.
@@ -89,6 +97,8 @@ func (g *guard) addBytes(now time.Duration, wireBytes int) {
 type outbound struct {
 	resource
 	guard guard
+	// reserve counts the packets that have passed an unconfirmed limit.
+	reserve guard
 	// sentBytes excludes paddedBytes.
 	sentBytes, paddedBytes atomic.Uint64
 }
@@ -122,7 +132,11 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 	}
 }
 
-func (o *outbound) updateGuard(now time.Duration) { o.guard.SetRate(o.getLimit(now)) }
+func (o *outbound) updateGuard(now time.Duration) {
+	o.guard.SetRate(o.getLimit(now))
+	o.guard.isUnconfirmed.Store(o.hasUnconfirmedLimit(now))
+	o.reserve.SetRate(o.estimate.getCapacity() * reserveFraction)
+}
 
 func (o *outbound) updateLoad(now, elapsed time.Duration) {
 	o.updateRates(now, elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
@@ -152,7 +166,7 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 // controller has reserved no room at the peer's port for unplanned traffic, so that must also be
 // within the allowance that the peer gives.
 func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) bool {
-	return n.admitsPacket(now, peer, provider, isPlanned, rand.Float64())
+	return n.admitsPacket(now, peer, provider, isPlanned, rand.Float64(), false)
 }
 
 // ExemptsPacket may admit a packet that AdmitsBulk has refused. Each flow gets priority for a few
@@ -161,17 +175,29 @@ func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.Provid
 	const interval, tolerance = 600 * time.Millisecond, 2.5
 	exemptedAt := &n.exemptionTimes[flowLabel%uint32(len(n.exemptionTimes))]
 	// The random part keeps the first of two periodic flows with the same index from always winning.
-	if now-time.Duration(exemptedAt.Load()) < interval/2+rand.N(interval) || !n.admitsPacket(now, peer, provider, isPlanned, tolerance) {
+	if now-time.Duration(exemptedAt.Load()) < interval/2+rand.N(interval) {
 		return false
+	}
+	if !n.admitsPacket(now, peer, provider, isPlanned, tolerance, false) {
+		pathReserve, portReserve := &peer.paths[provider].outbound.reserve, &n.ports[provider].outbound.reserve
+		if !n.admitsPacket(now, peer, provider, isPlanned, tolerance, true) ||
+			!pathReserve.admitsPacket(now, tolerance) || !portReserve.admitsPacket(now, tolerance) {
+			return false
+		}
+		pathReserve.addBytes(now, wire.UnderlayMTU)
+		portReserve.addBytes(now, wire.UnderlayMTU)
 	}
 	exemptedAt.Store(int64(now))
 	return true
 }
 
-func (n *Node) admitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, tolerance float64) bool {
+func (n *Node) admitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, tolerance float64, ignoreUnconfirmed bool) bool {
 	sent := &peer.paths[provider].outbound
-	return sent.guard.admitsPacket(now, tolerance) && n.ports[provider].outbound.guard.admitsPacket(now, tolerance) &&
-		(isPlanned && !sent.mustBackOff.Load() || !sent.hasAllowance(now) || sent.allowance.admitsPacket(now, tolerance))
+	admits := func(g *guard) bool {
+		return g.admitsPacket(now, tolerance) || ignoreUnconfirmed && g.isUnconfirmed.Load()
+	}
+	return admits(&sent.guard) && admits(&n.ports[provider].outbound.guard) &&
+		(isPlanned && !sent.mustBackOff.Load() || !sent.hasAllowance(now) || admits(&sent.allowance))
 }
 
 // GetPathCapacity returns the measured capacity of the path to peer, or 0 if it is as declared.

@@ -213,7 +213,10 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []*path, output *act
 	}
 	getLoad := (*loadMeter).getRate
 	if now < p.backoffUntil {
-		if kind = wire.FeedbackBackoff; p.load.getSustained() > limitBps*steadyFactor {
+		if kind = wire.FeedbackBackoff; p.hasUnconfirmedLimit(now) {
+			kind = wire.FeedbackUnconfirmedBackoff
+		}
+		if p.load.getSustained() > limitBps*steadyFactor {
 			getLoad = (*loadMeter).getMean // It is slower, but has less noise.
 		}
 	}
@@ -227,9 +230,9 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []*path, output *act
 	for _, received := range loaded {
 		state := &received.inbound
 		switch pathBps := getLoad(&state.load); {
-		case kind == wire.FeedbackBackoff && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
+		case kind != wire.FeedbackAllowance && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
 			state.allowanceBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
-		case kind == wire.FeedbackBackoff && isLimited(state):
+		case kind != wire.FeedbackAllowance && isLimited(state):
 			state.allowanceBps = pathBps + spareBps/float64(limitedCount)
 		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
 			state.allowanceBps = max(pathBps+spareBps, pathBps*2/3)

@@ -69,8 +69,9 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	state.feedbackAt, state.rawDelay = now, feedback.RawDelay
 	state.needsPortOvershoot, state.portOvershootBoost = feedback.NeedsOvershoot, float64(feedback.OvershootPercent)/100
 	switch feedback.Kind {
-	case wire.FeedbackAllowance, wire.FeedbackBackoff:
-		if isBackoff := feedback.Kind == wire.FeedbackBackoff; !state.mustBackOff.Swap(isBackoff) && isBackoff {
+	case wire.FeedbackAllowance, wire.FeedbackBackoff, wire.FeedbackUnconfirmedBackoff:
+		state.allowance.isUnconfirmed.Store(feedback.Kind == wire.FeedbackUnconfirmedBackoff)
+		if isBackoff := feedback.Kind != wire.FeedbackAllowance; !state.mustBackOff.Swap(isBackoff) && isBackoff {
 			state.allowance.Reset() // Planned traffic was free to exceed it.
 		}
 		state.allowanceBps = rateBps

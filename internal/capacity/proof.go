@@ -99,6 +99,11 @@ func (r *resource) getLimit(now time.Duration) float64 {
 	return max(capacityBps*guardUtilization-r.padding.getMean(), capacityBps/2)
 }
 
+// hasUnconfirmedLimit reports whether only the bound, which timing noise lowers, calls for dropping bulk.
+func (r *resource) hasUnconfirmedLimit(now time.Duration) bool {
+	return r.proof.isLimiting(now) && r.load.getMean() < r.estimate.getCapacity()*guardUtilization
+}
+
 const sendLogResolution = 250 * time.Microsecond
 
 // sendLog counts the bytes that a port sends in each part of its load test.

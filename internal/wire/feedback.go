@@ -19,6 +19,8 @@ const (
 	FeedbackAllowance
 	// FeedbackBackoff is an allowance that binds all bulk, because the port is over its limit.
 	FeedbackBackoff
+	// FeedbackUnconfirmedBackoff is a backoff that only a lower bound of the port's capacity calls for.
+	FeedbackUnconfirmedBackoff
 )
 
 // LoadFeedback is the value of a RecordLoadFeedback: what a PoP has seen on one inbound path.
