@@ -75,3 +75,37 @@ The reproduction has 8 Mbit/s of calls on a 1 Gbit/s port, and adds 30 and 50 ms
 The flows still lose about 93% as many packets: the change ends the outage, not the false limit. With 30 ms in every
 test, three tests agreed and set the estimate to 6.9 Mbit/s. That cannot be told from a real cut, and on the only
 provider of the reproduction, bulk stopped for the remaining 4.8 to 5.6 s.
+- **Tests of several senders added up at one port** and overflowed its queue. Calls beside another tenant's flood lost
+  packets in 9 of 12 virtual runs, and in none once padding respected the receiver's port.
+- **A retest's own padding took a link from 84.4 to 85.1%.** A test must now prove 84.1%: 0 of 48 cuts near that edge failed.
+- **The plan ended at 80.8%.** At 80.5%, a second without a test fell to 79.8% in 3 of 24 runs of one case.
+- **Priority for a packet every 0.6 s instead of 1 s,** with a larger table, cut the longest gap of flooding flows from up
+  to 2.0 s to 1.4 s.
+
+## Jitter as a false overload
+
+With 20 or 40 ms of jitter and only calls, each 22 s run lowered 47 to 72 estimates, mostly to about 0.5 Mbit/s. All came from
+the overload detector, and no figure of a single period separated them from real ones. Without loss, an overload now
+needs a link without a recent spike of delay, 1 Mbit/s, and a smooth rise. Ten such runs then lowered none.
+A flag for jittery paths that let the plain rate raise an estimate broke the limit in 2 of 6 cuts at 20 ms. The rate
+now does so only after a test without growth: 1 of 24 cuts at 10 and 20 ms broke it, but recovery is slow.
+
+Two rises restored the declared capacity of a port whose estimate had collapsed, for a second at 317%. The estimate now
+first returns to the highest value of that cut, which left 97%. Limiting every reduced port to its bound cost 2 to 4 points,
+and was reverted.
+
+## Result
+
+The last version kept the limit in 48 of 48 new cuts and 24 of 24 restarts in virtual time; 38 of the 48 were under 85%
+from the third second on. An earlier one did so in 12 of 12 port cuts with 29 peers. Real runs, on three cores each and over
+several versions, with new seeds:
+
+| Scenario | Runs | Over 85% | Other broken promises |
+| --- | --- | --- | --- |
+| `overload` | 10 | 3: 85.0% beside other work; 85.6 and 87.1% for a second, on the port cut to 6 Mbit/s | Stretch for a second in 3; a bulk outage of 3.05 s; the run beside other work lost calls |
+| `failures` | 4 | 0 | 1, at the same moment as that run |
+| `herding`, `brownout`, `cable-cut` | 3, 2, 2 | 0 | 0 |
+| All ports halved three times | 4 | 0 (100% before) | Bulk outages of 3.2 to 4.2 s in 3, all with one seed |
+
+The causes of the remaining cases are not established. An overload can be measured up to 13% high, which may explain
+the 87.1%. Calls count against a path's allowance and can use all of it, which may explain the outages.

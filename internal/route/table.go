@@ -8,7 +8,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// TargetUtilization is the load up to which routes are planned. The 4.5 points below the 85% limit
+// TargetUtilization is the load up to which routes are planned. The 4 points below the 85% limit
 // absorb load tests and errors in measured demand and capacity.
 const TargetUtilization = 0.808
 
