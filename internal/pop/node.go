@@ -148,7 +148,7 @@ func (n *Node) InstallRoutes(table *route.Table) error {
 			return fmt.Errorf("epoch %v is not higher than the installed epoch %v", table.Epoch, installed.Epoch)
 		}
 		for _, id := range table.TransitPoPs {
-			if _, wasTransit := slices.BinarySearch(installed.TransitPoPs, id); !wasTransit && id != n.id {
+			if _, wasTransit := slices.BinarySearch(installed.TransitPoPs, id); !wasTransit {
 				n.tracker.HandleUndrain(n.mesh.Now(), id)
 			}
 		}

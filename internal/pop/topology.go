@@ -87,6 +87,7 @@ func (n *Node) compileTopology(next *snapshot) {
 			entry.undrainedAt = before.undrainedAt
 			if before.endpoint.GetDrained() && !pop.GetDrained() {
 				entry.undrainedAt = n.mesh.Now()
+				n.tracker.HandleUndrain(entry.undrainedAt, id)
 			}
 		}
 		next.pops = append(next.pops, make([]*popEntry, max(int(id)+1-len(next.pops), 0))...)

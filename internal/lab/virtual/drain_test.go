@@ -64,9 +64,10 @@ func TestRollingRestartWithoutPausesLosesNothing(t *testing.T) {
 	})
 }
 
-func TestUndrainDuringASlowRestartLosesNothing(t *testing.T) {
+// The undrain reaches an ingress before its epoch, while a transit PoP still has the old session.
+func TestUndrainBeforeATransitPoPReconnectsLosesNothing(t *testing.T) {
 	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 1, popCount: 8, siteCount: 16, workerCount: 2}, func(b *backbone) {
+	runBackbone(t, backboneOptions{seed: 119, popCount: 5, siteCount: 48, workerCount: 2}, func(b *backbone) {
 		for remote := 1; remote < len(b.pops); remote++ {
 			for _, site := range b.listSitesAt(0) {
 				b.startFlow(voice, remote, site)
@@ -74,13 +75,14 @@ func TestUndrainDuringASlowRestartLosesNothing(t *testing.T) {
 			b.startFlow(voice, 0, remote)
 		}
 		time.Sleep(2 * time.Second)
-		b.assertNoLoss(observeFlows(b.flows, 3*time.Second, func() {
+		b.assertNoLoss(observeFlows(b.flows, time.Second, func() {
 			b.setDrained(0, true)
 			require.True(b.t, b.waitUntilSafeToStop(0))
 			b.pops[0].stop()
-			time.Sleep(200 * time.Millisecond)
-			b.setDrained(0, false)
+			time.Sleep(time.Duration(b.random.IntN(400)) * time.Millisecond)
 			b.startPoP(0)
+			time.Sleep(time.Duration(b.random.IntN(700)) * time.Millisecond)
+			b.setDrained(0, false)
 		}))
 	})
 }

@@ -124,6 +124,24 @@ func TestEpochRestoresARouteThatWasNoLongerProbed(t *testing.T) {
 	}
 }
 
+func TestEachRouteToAnUndrainedPoPNeedsItsOwnProbe(t *testing.T) {
+	f := newFixture()
+	transitTarget := f.selectCopies()[0].Target
+	f.HandleUndrain(f.now, egress)
+	f.selectCopies()
+	requests := f.Poll(f.now, nil)
+	for _, answered := range []wire.SegmentList{direct, primary} {
+		assert.Equal(t, Unconfirmed, transitTarget.State())
+		for _, request := range requests {
+			if request.Segments == answered {
+				f.answerProbe(request.Probe)
+			}
+		}
+		f.HandleUndrain(f.now, egress)
+		assert.Equal(t, answered, f.selectCopies()[0].Segments)
+	}
+}
+
 func TestOneReplyRefutesTheSuspicionOfAPoP(t *testing.T) {
 	f := newFixture()
 	f.selectCopies()

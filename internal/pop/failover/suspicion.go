@@ -27,6 +27,10 @@ func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
 		return
 	}
 	t.suspicions[pop] = suspicion{startedAt: now}
+	t.unconfirmRoutes(now, pop)
+}
+
+func (t *Tracker) unconfirmRoutes(now time.Duration, pop wire.PoPID) {
 	for _, target := range t.routes {
 		if target.containsPoP(pop) && getAge(&target.expeditedAt, now) > busyDuration {
 			t.lowerState(now, target, Unconfirmed)
@@ -37,7 +41,9 @@ func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
 func (t *Tracker) needsConfirmation(now time.Duration, pops wire.SegmentList) bool {
 	// Without a direct link, nothing but a probe shows that the egress still holds the session.
 	return t.neighbors[pops.Egress()].State == Failed ||
-		slices.ContainsFunc(pops[1:pops.Len()], func(segment wire.Segment) bool { return t.suspicions[segment.PoP()].isActive(now) })
+		slices.ContainsFunc(pops[1:pops.Len()], func(segment wire.Segment) bool {
+			return t.suspicions[segment.PoP()].isActive(now) || now < t.confirmUntil[segment.PoP()]
+		})
 }
 
 // refuteSuspicions notes that a probe sent at sentAt has passed pops. The other routes through

@@ -39,12 +39,14 @@ type Tracker struct {
 	targets map[uint32]*Target
 	lastID  uint32
 	// pending holds the targets that are not Working or await a reply.
-	pending     map[*Target]struct{}
-	suspicions  map[wire.PoPID]suspicion
-	neighbors   map[wire.PoPID]Neighbor
-	reachable   map[wire.PoPID]wire.PoPSet
-	probeBudget *rate.Limiter
-	cleanupAt   time.Duration
+	pending    map[*Target]struct{}
+	suspicions map[wire.PoPID]suspicion
+	// confirmUntil holds, for an undrained PoP, until when new routes with it start as Unconfirmed.
+	confirmUntil map[wire.PoPID]time.Duration
+	neighbors    map[wire.PoPID]Neighbor
+	reachable    map[wire.PoPID]wire.PoPSet
+	probeBudget  *rate.Limiter
+	cleanupAt    time.Duration
 }
 
 // Neighbor describes the direct link from the ingress to another PoP.
@@ -63,14 +65,15 @@ type ProbeRequest struct {
 // NewTracker returns the tracker of the ingress PoP self.
 func NewTracker(self wire.PoPID) *Tracker {
 	return &Tracker{
-		probeBudget: rate.NewLimiter(maxProbeRate, maxProbeBurst),
-		self:        self,
-		routes:      map[wire.SegmentList]*Target{},
-		targets:     map[uint32]*Target{},
-		pending:     map[*Target]struct{}{},
-		suspicions:  map[wire.PoPID]suspicion{},
-		neighbors:   map[wire.PoPID]Neighbor{},
-		reachable:   map[wire.PoPID]wire.PoPSet{},
+		probeBudget:  rate.NewLimiter(maxProbeRate, maxProbeBurst),
+		self:         self,
+		routes:       map[wire.SegmentList]*Target{},
+		targets:      map[uint32]*Target{},
+		pending:      map[*Target]struct{}{},
+		suspicions:   map[wire.PoPID]suspicion{},
+		confirmUntil: map[wire.PoPID]time.Duration{},
+		neighbors:    map[wire.PoPID]Neighbor{},
+		reachable:    map[wire.PoPID]wire.PoPSet{},
 	}
 }
 
@@ -173,12 +176,16 @@ func (t *Tracker) HandleHopDown(now time.Duration, from, to wire.PoPID) {
 	}
 }
 
-// HandleUndrain makes routes through pop pass a probe before they are used. It may have just restarted,
-// which neither its neighbors nor the controller need have noticed.
+// HandleUndrain makes each route with pop pass its own probe before it is used. pop may have just
+// restarted, and each of its neighbors replaces the lost session at a different time.
+// Of the calls for the revision and for the epoch of one undrain, only the first counts.
 func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.suspectPoP(now, pop)
+	if pop != t.self && now >= t.confirmUntil[pop] {
+		t.confirmUntil[pop] = now + suspicionDuration
+		t.unconfirmRoutes(now, pop)
+	}
 }
 
 // HandleSiteNotice processes a notice about the link from egress to a site.
