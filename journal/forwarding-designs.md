@@ -90,6 +90,55 @@ neither that gain nor any single change's is established.** With change 1 the in
 core at 2,908 Mbit/s, over a third of it to seal payloads, which bounds a stream at about 4.5 Gbit/s. Moving that
 pass to the send stage is the next step, and the egress worker's bound of 5.7 Gbit/s follows.
 
+## Runners instead of stages
+
+These runs are on idle machines whose hosts differed from series to series, so each row names wireguard-go's
+figure in its series. They are 2 s runs in Mbit/s, with temporary switches that were not kept.
+
+With stages (commit c554e0b), the ingress took 4.6 µs of CPU time per packet, and every packet crossed three
+caches. Now up to three runners each take a batch through all steps, with a ticket lock around the three ordered ones.
+
+| Design | Vasterline | wireguard-go |
+| --- | --- | --- |
+| Stages | 4,553 (3,535–4,651) | 3,498 |
+| One runner, with the shorter hop tag | 3,029 (2,905–3,229) | 3,454 |
+| Three runners that end after 200 µs without a backlog | 3,949 (3,732–3,980) | 3,454 |
+| The same with reads of 128 KiB instead of 256 | 4,354 (3,426–4,390) | 3,454 |
+| The same, polling for 2 ms | 5,264 (4,783–5,303) | 3,454 |
+| The same with reads of 64 KiB | 4,460 (4,357–4,877) | 3,454 |
+| 128 KiB, payload ciphers outside the ordered step | 5,313 (4,371–5,699) | 3,041 |
+| The same with four runners on the four cores | 3,421 (3,074–3,579) | 3,041 |
+| **A runner for each 50% of measured load** | 4,556 (4,329–5,253) | 3,425 |
+| For each 35% | 5,309 (4,580–5,316) | 3,425 |
+| The same, encrypting only 400 bytes of each packet | 6,116 (5,889–6,138) | 3,425 |
+| **For each 50%**, and for each 35%, in another series | 5,192 (4,864–5,448), 4,920 (4,829–5,269) | 3,347 |
+
+- The first estimate was 13 Gbit/s. Timing each step showed that the ingress's ordered step took 1.85 µs per
+  packet, not 0.9. Sealing payloads after it and opening them before it halved that, but the stream gained little:
+  the busiest ordered step is now the last edge's TUN write, at 50 to 60%.
+- Starting runners on any backlog halved transit's packets per CPU-second with small packets (545,000 against
+  1,161,000 in single runs), because they polled for nothing. So their number follows the measured load.
+- **A faster cipher would not reach the target.** The 400-byte row stands for one that is nearly four times as fast,
+  such as VAES assembly of our own. It gains 15%, so the standard library's cipher stays.
+- Four runners were slower than three, and that was a fault, not a curiosity. With every P polling, the runtime wakes
+  the other workers only from its monitor thread, every 10 ms. On two cores per node, a stream reached 1,505 and
+  2,052 Mbit/s, and 2,572 and 2,561 once runners left one core idle.
+- The price is CPU time: about 13 cores in the chain against 7.4 with stages. Idle nodes have one runner and never poll.
+
+A last series had six runs each, on a noisy host (wireguard-go: 823–4,037):
+
+| Design | Mbit/s |
+| --- | --- |
+| Stages | 2,854 (1,364–3,999) |
+| **Runners** | 4,168 (2,264–4,305) |
+| At most two runners | 3,513 (2,904–5,145) |
+| Long trains start in a full-size buffer | 4,354 (1,922–4,842) |
+| The worker that carries the acknowledgements polls too | 5,004 (1,278–5,954) |
+
+The last row gains a fifth, but takes the fourth core, so any other worker, and its voice, would wait 10 ms. It was
+not kept. What is left to try is one poll loop for all workers of a node, a TUN write outside the ordered step, and
+handling a TCP super-packet as one record. The final 4 s runs gave 1.35 times wireguard-go, less than these trials.
+
 ## One PoP with 1,119 peers
 
 The estimate was 180,000 packets per CPU-second. The first result was 50,000. With so many peers a message
@@ -122,6 +171,48 @@ A later profile of one overloaded core, at 1.2 packets per received message and 
 system calls, 26% in the PoP's record handlers, 18% in datagram keys and ciphers, and 6% in timers. Free user
 code would therefore gain a factor of 2.6, and the target needs 2.9. No local change was tried.
 
+### The host, not the code
+
+One run had given 56,000 packets per CPU-second where commit 3ef8aef gave 140,000. Alternating on an idle machine,
+at 300,000 offered, 3ef8aef gave 146,000 (142,000–166,000) and c554e0b 153,000 (127,000–155,000). At 150,000 they gave
+145,000 and 134,000. On a machine whose other cores were busy, the old binary alone ranged from 43,000 to 125,000.
+
+### Local changes
+
+One overloaded core, variants side by side, in thousand packets per CPU-second. The second series followed the
+tracker fixes below. None of the three has a gain that both series show beyond the noise, so none was kept.
+
+| Design | First series | Second series | Voice p50, ms |
+| --- | --- | --- | --- |
+| Reference | 95 (74–104) | 106 (65–119) | 1.3–1.8 |
+| Loading each batch's sessions, keys and paths in advance | 102 (92–106) | 99 (84–135) | 1.3–1.7 |
+| Trains held 32 ms | 100 (96–124) | 87 (66–122) | 1.4–1.9 |
+| Batches of 512 messages, and then of 256 | 114 (84–134) | 92 (73–113) | 2.4–4.8 |
+
+System calls are a third of the profile and no function has over 3.5%, so neither free I/O nor one fix gives
+the factor of 3.5 that the target needs. A cache for the egress check (3% of the profile) and an index of a link's
+paths were kept without being timed alone.
+
+### Eight workers behind one mutex
+
+A step to 900,000 packets a second collapsed 8 cores for 3 s, with half of their time idle. The guesses were key
+derivation and page faults. The profile showed the failover tracker: for 5 s after PoPs connect, every destination site
+is in doubt, and each worker scanned all of them after each batch, under the tracker's mutex. Adding a site also
+copied the whole table.
+
+| First 1.5 s | Thousand packets/s | Voice loss |
+| --- | --- | --- |
+| Before | 182 (155–200) | 3.0–5.0% |
+| Scans spaced by 2 µs per pending target | 837 (804–840) | 0–0.05% |
+| And the table in 256 shards | 899 (897–900) | 0 |
+
+### Updates at 90% load
+
+Each revision emptied the decision cache, which doubled the share of classification from 3% to 6%. A revision now
+invalidates only its tenants. What remains is about 3% for 20 epochs and revisions a second. With three PoPs side by side,
+2 of 9 runs still overflowed, as did 1 of 9 without updates: the host's speed drifts by more than the 10% margin. With
+one PoP on the machine, none of 15 did.
+
 ## Reordering under overload
 
 Overloaded runs reordered up to 0.8% of the packets without a path alarm. The suspects were held trains and
@@ -138,6 +229,16 @@ and 432 and 868 in two without, but sites still left paths as possibly narrow in
 A rekey was a second cause, found by reading, since those runs end before the first one
 ([udp-steering.md](udp-steering.md)). A real change of provider can still reorder a flow once.
 
+Later builds reordered up to 0.6% again. Every late packet again came from a site that had changed provider, now
+with `avoidUntil` set. The first guess was that a counter gap, read long after its overflow, counted as path loss.
+That fault was real and is fixed, but the reordering stayed: no gap had been counted. The sites moved because their
+acknowledgements were late, 4,100 times in 9 s.
+
+Two causes with one symptom meant that the fix belonged in the PoP. Its sockets' queues differed by hundreds of
+milliseconds, so it now merges them by the kernel's receive time. One overloaded core went from 4–49 reordered packets per
+trial to 0. On 8 and 16 cores, 0 to 6 in millions remain. The suspect is voice that changes provider, because
+expedited sockets are not merged; that was not checked. The generator had also counted second copies as reordered.
+
 ## AF_XDP
 
 Sockets are the limit for one packet per message. Only sending was measured, in the first table: veth has no
@@ -147,10 +248,8 @@ privileges. It was not built. A NIC with zero-copy support could give another an
 
 ## A fault in the benchmark
 
-The one-PoP figures in `docs/performance.md` are from commit 3ef8aef, where the generator's peers shared one
+The first published one-PoP figures were from commit 3ef8aef, where the generator's peers shared one
 writer with the new send stage. When a peer sent long trains, it sometimes sent datagrams twice or corrupted
 them, and it crashed in the first of three rounds. The PoP counted no forged or replayed datagram in the trials
-of the table, but did in four of the seven overload trials and in all on 16 cores, so those figures are approximate.
-The generator is fixed. The figures have not been taken again, nor compared with the `baseline` tag.
-The machine was free for only one run of the chain on commit 4ca8caa. Its transit ratio was 16, against 24 on a
-quiet machine earlier. Whether the load or the code lowered it is not known.
+of that table, but did in four of the seven overload trials and in all on 16 cores, so those figures are approximate.
+The generator is fixed, and the figures have been taken again.

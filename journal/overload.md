@@ -36,5 +36,6 @@ in which nearly every packet causes an acknowledgement. It is now two-way calls 
 
 When voice and probes alone exceed a core, paths still go down. A step from idle to 3 million packets a
 second on 8 or 16 cores also caused 400 to 1,000 alarms and 1 to 4% voice loss in its first 2 s, and a
-higher load right after it caused at most one alarm. The likely cause is that each worker derives its keys for
-a thousand peers on first use. That was not profiled.
+higher load right after it caused at most one alarm. The guess was that each worker derives its keys for
+a thousand peers on first use. A later profile showed another cause, since fixed
+([forwarding-designs.md](forwarding-designs.md#eight-workers-behind-one-mutex)).

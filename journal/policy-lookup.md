@@ -43,8 +43,8 @@ column at 10 was within 10% of these ranges). The cached figures include computi
 | 100 | uniform | 2,449–3,615 | 1,852–2,540 |
 
 100 rules that use all eight selectors add about 100 ns when they are in the CPU's cache, above the
-aim of tens of nanoseconds. `Cache` keeps a worker's decisions in one 64-byte line per flow. Every
-revision empties it, which these runs do not include. Flat per-tenant arrays would have fewer
+aim of tens of nanoseconds. `Cache` keeps a worker's decisions in one 64-byte line per flow. A
+revision invalidates the entries of the tenants that it changes, which these runs do not include. Flat per-tenant arrays would have fewer
 dependent loads than the trie, but a change would cost the size of the tenant. They were not tried.
 
 ## Fragments

@@ -44,3 +44,19 @@ a path that corrupts bytes would look perfect to the PoPs at both its ends, whil
 hops later, discarded the packets and could not say which path was at fault. The tag now covers the
 whole datagram (GMAC, no encryption), so corruption is loss on the path where it happens. In the
 virtual-time test, voice leaves a path with 4% corruption within 3 s.
+
+## A checksum under the tag
+
+That tag cost 500 ns per full datagram, twice at every transit PoP. Corruption needs no cipher, so the tag now
+covers the headers and control records, and a CRC-32 of everything.
+
+| On 1,456 bytes, one run | ns |
+| --- | --- |
+| GMAC | 498 |
+| CRC-32 (IEEE), CRC-32C, xxHash | 67, 106, 121 |
+| GMAC on a summary of 213 bytes, and padded to 256 | 185, 115 |
+
+That saves about 0.3 µs per pass, which should be 8 to 13% of transit. **The chain benchmark could not show it:** at
+500,000 packets a second, transit gave 1,302,000 (1,262,000–1,395,000) per CPU-second with the checksum and 1,260,000
+(1,117,000–1,430,000) without, and TCP's ranges overlapped too. The cost is that someone on the path can change a payload so that
+its checksum stays. The egress still discards the packet, but no path is blamed.
