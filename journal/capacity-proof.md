@@ -109,3 +109,9 @@ several versions, with new seeds:
 
 The causes of the remaining cases are not established. An overload can be measured up to 13% high, which may explain
 the 87.1%. Calls count against a path's allowance and can use all of it, which may explain the outages.
+
+## A tiny allowance left a debt
+
+The outages of 3 to 4 s after all four ports were halved remained. A bucket holds its backlog as time, and three bursts at an
+allowance of 8 kbit/s are 9 s, which outlasted the next, larger allowance. The backlog is now cut to fit each new rate. Three runs then
+had longest outages of 1.9, 2.1 and 2.6 s, against 3.2 to 3.3 s in three before.

@@ -89,8 +89,10 @@ func (g *guard) admitsPacket(now time.Duration, tolerance float64) bool {
 	return backlog == 0 || backlog <= g.getBurst(tolerance)
 }
 
+func (g *guard) getMaxBacklog() time.Duration { return 3 * g.getBurst(1) }
+
 func (g *guard) addBytes(now time.Duration, wireBytes int) {
-	g.AddBytes(now, wireBytes, 3*g.getBurst(1))
+	g.AddBytes(now, wireBytes, g.getMaxBacklog())
 }
 
 // outbound is the sending end of a path or port.

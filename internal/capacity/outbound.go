@@ -76,6 +76,7 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		}
 		state.allowanceBps = rateBps
 		state.allowance.SetRate(rateBps)
+		state.allowance.LimitBacklog(now, state.allowance.getMaxBacklog()) // A tiny allowance leaves seconds of it.
 		state.allowanceEnd.Store(int64(now + allowanceLifetime))
 	case wire.FeedbackBurstRequest:
 		n.startBurst(now, sent)

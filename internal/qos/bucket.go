@@ -27,6 +27,13 @@ func (b *Bucket) SetRate(bitsPerSecond float64) {
 // Reset discards the backlog.
 func (b *Bucket) Reset() { b.emptyAt.Store(0) }
 
+// LimitBacklog discards the backlog beyond maxBacklog.
+func (b *Bucket) LimitBacklog(now, maxBacklog time.Duration) {
+	if b.GetBacklog(now) > maxBacklog {
+		b.emptyAt.Store(int64(now + maxBacklog))
+	}
+}
+
 // GetBacklog returns how long the bucket needs to drain.
 func (b *Bucket) GetBacklog(now time.Duration) time.Duration {
 	return max(time.Duration(b.emptyAt.Load())-now, 0)
