@@ -53,3 +53,18 @@ runs. The price is that a real rise within that bound goes unseen while the jitt
 On 97 machines in three regions, all routes between two regions were equal to within 2 ms. The solver took the exact minimum, so routes
 averaged up to 5 PoPs, and one PoP carried 68% of the calls and overflowed. A cost of 0.5 ms per hop would stop that, but it would take the
 whole margin of a short route. Instead a new route drops the transit PoPs that gain less than the 2% which it may lose anyway.
+
+## Bulk on slow links
+
+In `overload`, with ports of 12 Mbit/s, calls left a 4.6 ms path for one of 5.9 ms, and some changed path four times while stable. We
+suspected the clock fit, but the PoP really reported a minimum that was 2 ms too high. A full datagram takes 1 ms on such a port, and
+bulk, calls and probes are all periodic, so a call can find the same two datagrams ahead of it every time.
+
+| Version, cumulative | 24 s runs over the limit | Most path changes while stable |
+| --- | --- | --- |
+| Before | 2 of 5 | 2 |
+| Acknowledgements give the fastest datagram, not only the latest | 3 of 3 | 4 |
+| The filter ignores a rise of 2 datagrams per link, times its utilization | 1 of 5 | 1 |
+| 5 datagrams | 0 of 4 | 0 |
+
+The first step gained nothing, and was removed again. On a 1 Gbit/s link the allowance is 60 µs. A new leader has no earlier minimum to hold.

@@ -26,8 +26,9 @@ type popState struct {
 	reportedAt time.Time
 	bootID     uint32
 	// lostAt is when the first of the peers that recently lost all paths to this PoP did so.
-	lostAt time.Time
-	ports  [wire.MaxProviders]portState
+	lostAt    time.Time
+	ports     [wire.MaxProviders]portState
+	portLoads [wire.MaxProviders]struct{ sentBps, receivedBps uint64 }
 	// peers holds the outbound paths, by PoP index.
 	peers []peerState
 	clock clockState
@@ -63,7 +64,10 @@ type pathStateSet [wire.MaxProviders]solver.PathState
 
 func (s *peerStatus) isReachable() bool { return s.states != pathStateSet{} }
 
-type delaySample struct{ rawMicros, roundTripMicros, excessMicros uint32 }
+type delaySample struct {
+	rawMicros, roundTripMicros, excessMicros uint32
+	sentBps                                  uint64
+}
 
 // New returns a database without PoPs.
 func New() *Database { return &Database{declared: solver.NewTopology(nil, 0)} }

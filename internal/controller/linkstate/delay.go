@@ -2,6 +2,7 @@ package linkstate
 
 import (
 	"vasterline.dev/vasterline/internal/solver"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -32,7 +33,7 @@ type delayFilter struct {
 	isValid                   bool
 }
 
-// addSample takes a delay that jitter may have raised by up to excessMicros.
+// addSample takes a delay that jitter and queues may have raised by up to excessMicros.
 func (f *delayFilter) addSample(micros, excessMicros float32) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
@@ -69,7 +70,7 @@ func (f *delayFilter) addSample(micros, excessMicros float32) {
 
 // filterDelays skips samples that were taken with another boot of either clock than the fitted one.
 func (d *Database) filterDelays() {
-	for _, pop := range d.pops {
+	for from, pop := range d.pops {
 		if !pop.clock.hasFit(pop.bootID) {
 			continue
 		}
@@ -84,11 +85,28 @@ func (d *Database) filterDelays() {
 				if peer.status.states[provider] == solver.PathDown {
 					peer.filters[provider].isValid = false // It may return on another fiber.
 				} else {
-					peer.filters[provider].addSample(float32(int32(sample.rawMicros-difference)), float32(sample.excessMicros))
+					peer.filters[provider].addSample(float32(int32(sample.rawMicros-difference)), d.boundExcessDelay(from, to, provider))
 				}
 			}
 		}
 	}
+}
+
+// boundExcessDelay returns how far a path's reported minimum may be above its base delay. On a busy
+// slow link, periodic probes and calls can always arrive behind the same few large datagrams.
+func (d *Database) boundExcessDelay(from, to, provider int) float32 {
+	const queuedBits = 5 * 8 * wire.UnderlayMTU
+	sample := d.pops[from].peers[to].samples[provider]
+	excessMicros := float64(sample.excessMicros)
+	addLink := func(loadBps uint64, capacityBps float64, measuredBps uint64) {
+		if lowerCapacity(&capacityBps, measuredBps); capacityBps > 0 {
+			excessMicros += min(float64(loadBps)/capacityBps, 1) * queuedBits / capacityBps * 1e6
+		}
+	}
+	addLink(sample.sentBps, d.declared.Path(from, to, provider).CapacityBps, d.pops[from].peers[to].status.measuredBps[provider])
+	addLink(d.pops[from].portLoads[provider].sentBps, d.declared.PoPs[from].Ports[provider].OutboundBps, d.pops[from].ports[provider].measuredOutboundBps)
+	addLink(d.pops[to].portLoads[provider].receivedBps, d.declared.PoPs[to].Ports[provider].InboundBps, d.pops[to].ports[provider].measuredInboundBps)
+	return float32(excessMicros)
 }
 
 // setDelays publishes the filtered delays in the fitted time base.

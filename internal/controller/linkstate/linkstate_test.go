@@ -262,3 +262,13 @@ func TestInboundQueueDoesNotMakeAPoPABetterTransit(t *testing.T) {
 	}
 	assert.Greater(t, leastRoundTrip, int32(19_900))
 }
+
+func TestQueueOfABusySlowPortIsNotDelay(t *testing.T) {
+	for receivedBps, expectedMicros := range map[uint64]int{0: 13_000, 8e6: 10_000} {
+		f := newFixture(t, solvertest.NewChain(6, 1e7, 1e7))
+		f.runReports(10 * time.Second)
+		f.ports = []*controlv1.PortReport{{ReceivedBps: receivedBps}}
+		f.Topology.Path(1, 0, 0).DelayMicros += 3000
+		assert.InDelta(t, expectedMicros, f.runReports(10*time.Second).Path(1, 0, 0).DelayMicros, 500)
+	}
+}

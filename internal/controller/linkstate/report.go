@@ -41,7 +41,8 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 	for _, load := range report.PathLoads {
 		if to := d.findPoP(load.Peer); to >= 0 && load.Provider < wire.MaxProviders {
 			statuses[to].measuredBps[load.Provider] = load.MeasuredCapacityBps
-			pop.peers[to].samples[load.Provider].excessMicros = load.DelayExcessUs
+			sample := &pop.peers[to].samples[load.Provider]
+			sample.excessMicros, sample.sentBps = load.DelayExcessUs, load.SentBps
 		}
 	}
 	for to, status := range statuses {
@@ -161,7 +162,8 @@ func (p *popState) updatePorts(reports []*controlv1.PortReport) (hasChanged bool
 		if report.Provider >= wire.MaxProviders {
 			continue
 		}
-		port := &p.ports[report.Provider]
+		port, load := &p.ports[report.Provider], &p.portLoads[report.Provider]
+		load.sentBps, load.receivedBps = report.SentBps, report.ReceivedBps
 		port.measuredOutboundBps, port.measuredInboundBps = report.MeasuredOutboundCapacityBps, report.MeasuredInboundCapacityBps
 		if report.Down {
 			if port.downSince = previous[report.Provider].downSince; port.downSince.IsZero() {
