@@ -58,6 +58,9 @@ func (s *solution) appendEntries(entries []route.Entry, search *searcher, p *pai
 		}
 		if len(routes) == 0 {
 			routes = append(routes, search.buildIdleRoute(class, p, previous.Routes))
+			if !class.IsBulk {
+				s.withoutBulk.limitIdleRoute(&routes[0])
+			}
 			if !class.IsBulk && !class.HasTwoCopies {
 				routes = s.withoutBulk.appendOverflowRoute(routes, p)
 			}
@@ -133,7 +136,6 @@ func (s *searcher) buildIdleRoute(class Class, p *pair, previous []route.Route) 
 		if !idleTolerance.accepts(s.computeCost(&a.list), p.shortestCost) || s.blocksSecondCopy(class, p, &a.list) {
 			a.list = s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
 		}
-		built.LimitBps = s.computeLatencyLimit(&a.list)
 	}
 	built.Segments = s.encodeList(&a.list)
 	if class.HasTwoCopies {

@@ -110,6 +110,19 @@ func (n *network) computeLatencyLimit(list *hopList) uint64 {
 	return uint64(n.routeCapacityBps(list) * targetUtilization)
 }
 
+// limitIdleRoute keeps a latency class that starts at full rate from overflowing a link that carries
+// other calls. Coarse steps keep the limit from changing with every epoch.
+func (n *network) limitIdleRoute(idle *route.Route) {
+	const stepCount = 8
+	idle.LimitBps = math.MaxUint64
+	for _, segments := range [...]wire.SegmentList{idle.Segments, idle.SecondCopy} {
+		if list := n.decodeList(segments); !list.isEmpty() {
+			spareSteps := max(math.Ceil(stepCount*n.routeSpareBps(&list, 1)/n.routeCapacityBps(&list)), 1)
+			idle.LimitBps = min(idle.LimitBps, n.computeLatencyLimit(&list)*uint64(spareSteps)/stepCount)
+		}
+	}
+}
+
 func selectLimit(plannedBps uint64, headroomBps float64, installedLimitBps uint64) uint64 {
 	installedBps := float64(installedLimitBps) - float64(plannedBps)
 	noiseBps := float64(plannedBps) / 1000
