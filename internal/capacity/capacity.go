@@ -20,6 +20,9 @@ import (
 const (
 	// guardUtilization includes the padding of load tests.
 	guardUtilization = 0.838
+	// guardMarginBps is for slow links, where a few datagrams more in one second are over 1%. A
+	// measured capacity is a lower bound, and needs none.
+	guardMarginBps = 10 * 8 * wire.UnderlayMTU
 	// guardBurst absorbs batching. It adds nothing to the rate of a sustained overload.
 	guardBurst = 20 * time.Millisecond
 	// reserveFraction of the estimate is left for exempt packets under an unconfirmed limit. With
@@ -175,9 +178,11 @@ func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderI
 // packets a second, so that a slow flow has no outage while most bulk is dropped.
 func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
 	const interval, tolerance = 600 * time.Millisecond, 2.5
-	exemptedAt := &n.exemptionTimes[flowLabel%uint32(len(n.exemptionTimes))]
-	// The random part keeps the first of two periodic flows with the same index from always winning.
-	if now-time.Duration(exemptedAt.Load()) < interval/2+rand.N(interval) {
+	// A flow has two slots, as in a Bloom filter, so that another one seldom shares its priority.
+	slotCount := uint32(len(n.exemptionTimes))
+	first, second := &n.exemptionTimes[flowLabel%slotCount], &n.exemptionTimes[flowLabel/slotCount%slotCount]
+	// The random part keeps the first of two periodic flows with the same slots from always winning.
+	if now-time.Duration(min(first.Load(), second.Load())) < interval/2+rand.N(interval) {
 		return false
 	}
 	if !n.admitsPacket(now, peer, provider, isPlanned, tolerance, false) {
@@ -189,7 +194,8 @@ func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.Provid
 		pathReserve.addBytes(now, wire.UnderlayMTU)
 		portReserve.addBytes(now, wire.UnderlayMTU)
 	}
-	exemptedAt.Store(int64(now))
+	first.Store(int64(now))
+	second.Store(int64(now))
 	return true
 }
 

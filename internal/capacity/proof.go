@@ -96,7 +96,8 @@ func (r *resource) getLimit(now time.Duration) float64 {
 	if r.proof.isLimiting(now) {
 		capacityBps = min(capacityBps, max(r.proof.boundsBps[0], r.proof.boundsBps[1]))
 	}
-	return max(capacityBps*guardUtilization-r.padding.getMean(), capacityBps/2)
+	limitBps := min(capacityBps*guardUtilization, r.estimate.declaredBps*guardUtilization-guardMarginBps)
+	return max(limitBps-r.padding.getMean(), capacityBps/2)
 }
 
 // hasUnconfirmedLimit reports whether only the bound, which timing noise lowers, calls for dropping bulk.
