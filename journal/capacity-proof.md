@@ -115,3 +115,15 @@ the 87.1%. Calls count against a path's allowance and can use all of it, which m
 The outages of 3 to 4 s after all four ports were halved remained. A bucket holds its backlog as time, and three bursts at an
 allowance of 8 kbit/s are 9 s, which outlasted the next, larger allowance. The backlog is now cut to fit each new rate. Three runs then
 had longest outages of 1.9, 2.1 and 2.6 s, against 3.2 to 3.3 s in three before.
+
+## The plan forgot the loss probes
+
+Ports that had *not* been cut still reached 85.0 to 85.5% in `overload`. We suspected an epoch that moved bulk from a long path to a
+short one, but the log showed no epoch in that second. Each path with a call carries about 100 kbit/s of loss probes, nearly 1% of such a
+port, and the solver did not count them. The same nine seeds on the PlanetLab delays, one run each:
+
+| Version, cumulative | Runs over 85% | Fullest link |
+| --- | --- | --- |
+| Before | 2 | 84.0 to 85.3% |
+| The guard leaves 120 kbit/s more of a declared capacity | 1 | 83.6 to 85.5% |
+| The solver reserves the probes | 0 | 83.2 to 84.2% |

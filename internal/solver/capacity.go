@@ -15,6 +15,8 @@ const (
 	portControlBps        = 100e3
 	portControlBpsPerPeer = 3e3
 	maxControlFraction    = 0.015
+	// A path with at least callBps of latency traffic also carries about that much in loss probes.
+	callBps = 100e3
 )
 
 // resource is a path or one direction of a port.
@@ -50,6 +52,21 @@ func newNetwork(topology *Topology) *network {
 		}
 	}
 	return n
+}
+
+// reserveLossProbes must follow the latency classes. Only the sender can count these probes against
+// the limit at once, so they would take the receiver's port past it.
+func (n *network) reserveLossProbes() {
+	for index := range n.Paths {
+		if n.resources[index].loadBps < pathControlBps+callBps {
+			continue
+		}
+		pairIndex := index / n.ProviderCount
+		for _, resourceIndex := range n.getHopResources(pairIndex/n.popCount, pairIndex%n.popCount, index%n.ProviderCount) {
+			reserved := &n.resources[resourceIndex]
+			reserved.loadBps += min(callBps, max(reserved.getSpareBps(targetUtilization), 0))
+		}
+	}
 }
 
 func (n *network) clone() *network {

@@ -96,6 +96,7 @@ func (s *solution) placeClasses() (isOverloaded bool) {
 	for _, class := range byPriority {
 		if class.IsBulk && s.withoutBulk == s.network {
 			s.withoutBulk = s.clone()
+			s.reserveLossProbes()
 		}
 		isOverloaded = s.placeClass(class) || isOverloaded
 	}

@@ -209,3 +209,11 @@ func TestTransitNeedsAClearGain(t *testing.T) {
 		assert.Equal(t, expectedPoPCount, f.solveEntry(1, 3, solvertest.Voice).Routes[0].Segments.Len())
 	}
 }
+
+func TestBulkLeavesRoomForTheLossProbesOfACall(t *testing.T) {
+	f := newFixture(solvertest.NewChain(2, 1e8, 1e7))
+	f.addDemand(1, 2, solvertest.Bulk, 100, 1e6)
+	aloneBps := solver.Solve(f.Input).Tables[1].Find(2, solvertest.Bulk).SumPlannedRates()
+	f.addDemand(1, 2, solvertest.Voice, 1, 125e3)
+	assert.InDelta(t, aloneBps-225e3, f.solveEntry(1, 2, solvertest.Bulk).SumPlannedRates(), 1e3)
+}
