@@ -209,3 +209,16 @@ As real labs on 4 cores, `brownout` and chaos seeds 14 and 19 then passed, in on
   No real lab of that size has run with a lossy provider since.
 - Loss that starts together with background loss on the same port gets some wrong verdicts, because the earlier
   background was 0.
+
+## A lossy provider at full size
+
+With 4% loss on one provider, 120 PoPs tested at their ceiling together and saturated the lab's machine. A PoP whose sockets overflow
+counts no gaps, so its lossy paths then looked clean, and calls returned to them. One 10 s run each:
+
+| Version, cumulative | Calls on a lossy path while stable | Voice lost while stable |
+| --- | --- | --- |
+| Before (the run was not valid) | up to 12 | 4.0% |
+| The ceiling falls in proportion to the node's lateness over 10 ms | up to 4 | 1.1% |
+| Samples from a node that overflows are discarded | 0 | 0 |
+
+Two more runs of the second version collapsed before the fault began, and say nothing.

@@ -78,8 +78,10 @@ func (l *Link) admitTrain(now time.Duration, p *path, probeCount int) bool {
 	case priority < priorityFirstRound && l.hasExpeditedTraffic(now):
 		priority++
 	}
+	// A lossy provider makes all nodes test at once, so those that are short of CPU time test less.
+	rate := int(totalProbeRate * toleratedLateness / max(l.monitor.GetLateness(now), toleratedLateness))
 	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) &&
-		l.monitor.totalBudget.spend(now, probeCount, totalProbeRate, totalProbeBurst*int(priority)/int(priorityExpedited)) > 0
+		l.monitor.totalBudget.spend(now, probeCount, rate, totalProbeBurst*rate/totalProbeRate*int(priority)/int(priorityExpedited)) > 0
 }
 
 // getFillCount returns how many probes to add to a path that has sent sentCount datagrams in a

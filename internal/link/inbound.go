@@ -113,10 +113,10 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	state := &received.inbound
 	state.gaps.commit(now, &state.ack)
 	ack := state.ack
-	l.addInboundSamples(now, received, &ack)
 	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
 	ack.IsReverseNarrow, ack.Lateness = received.size.mayBeNarrow(), l.monitor.lateness.get(now)
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
+	l.addInboundSamples(now, received, &ack)
 	ack.IsUninterrupted = now-state.resumedAt > interruptionMemory
 	ack.IsPortDown = l.profile.ProbeInterval == 0 && l.monitor.IsPortDown(provider)
 	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {

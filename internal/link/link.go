@@ -253,7 +253,8 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
 	l.evaluateSizeProbe(now, acked, ack.FullSizeAge)
-	needsPoll := !wasInterrupted && l.addLossSamples(now, acked, ack)
+	// A peer that overflows counts no gaps, so its samples would clear a lossy path.
+	needsPoll := !wasInterrupted && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
 	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
 	if needsPoll || l.check.overdue.Contains(ack.Provider) || l.rankPath(now, acked) != previousRank {

@@ -104,7 +104,7 @@ func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ac
 	state := &received.inbound.loss
 	samples := countLossSamples(received.inbound.pooledAck, *ack)
 	received.inbound.pooledAck = *ack
-	if received.lastAck.IsReverseNarrow {
+	if received.lastAck.IsReverseNarrow || ack.IsOverflowing {
 		samples = lossSamples{}
 	}
 	l.detectBurst(now, received, samples)
