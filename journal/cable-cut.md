@@ -29,3 +29,8 @@ Not built: shared-risk groups declared by the operator, which would let backups 
 one notice. Providers do not say which cables they use.
 
 Virtual time was no help here: 14 s of 80 PoPs took 205 s, four times as long as the real lab needs for 120.
+
+## A side effect
+
+Chaos seed 310 then failed. With fewer probes, a route over a dead link was itself declared failed 5 s late. After a second failure, its
+hold-down runs until 58 s after the first, and so it outlasted the link's and the checker's 60 s. Such a failure no longer counts as a flap of the route.

@@ -189,3 +189,23 @@ func TestPollsAreSpacedByTheNumberOfPendingTargets(t *testing.T) {
 	f.GetSiteState(f.now, egress, siteCount+1, f.now)
 	assert.Equal(t, f.now+siteCount*pollIntervalPerTarget, f.NextPollTime())
 }
+
+// Such a route fails seconds after its link, so its own hold-down would outlast the link's.
+func TestRepeatedFailureOfALinkDoesNotDampItsRoutes(t *testing.T) {
+	f := newFixture()
+	target := f.selectCopies()[0].Target
+	for range 2 {
+		f.now += 2 * sparseProbeDelay
+		f.RecordUse(f.now, target, wire.ServiceExpedited)
+		f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Failed})
+		for end := f.now + 10*time.Second; f.now < end; f.now += retryInterval {
+			f.selectCopies()
+			f.Poll(f.now, nil)
+		}
+		require.Equal(t, Failed, target.State())
+		f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Working})
+		f.answerProbesAfter(time.Second)
+		f.answerProbesAfter(holdDown)
+		assert.Equal(t, Working, target.State())
+	}
+}

@@ -342,6 +342,9 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 			if target.unansweredCount >= maxUnansweredProbes && target.State() >= Recovering {
 				target.setFailedHop([2]wire.PoPID{})
 				t.lowerState(now, target, Failed)
+				if t.hasFailedLink(target) { // That link has its own hold-down, which started seconds ago.
+					target.damper.ForgetFlaps()
+				}
 			}
 			requests = append(requests, ProbeRequest{target.buildProbe(now), target.pops, target.egress})
 		}
@@ -353,7 +356,11 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 
 // shouldDeferProbe leaves the budget to routes that may work. The probes of a failed link show its return.
 func (t *Tracker) shouldDeferProbe(now time.Duration, target *Target) bool {
-	return target.site == 0 && getAge(&target.nextProbeAt, now) < activeProbeInterval && t.evaluateHops(target.pops).state <= Unconfirmed
+	return getAge(&target.nextProbeAt, now) < activeProbeInterval && t.hasFailedLink(target)
+}
+
+func (t *Tracker) hasFailedLink(target *Target) bool {
+	return target.site == 0 && t.evaluateHops(target.pops).state <= Unconfirmed
 }
 
 func (t *Tracker) removeUnusedTargets(now time.Duration) {
