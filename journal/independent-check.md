@@ -27,6 +27,16 @@ capture. Its tests modify a correct record in 26 ways and expect one kind of vio
 | Highest stretch | 1.041 | 1.040 |
 | Highest utilization | 82.9% | 82.7% |
 
+Both passed again at `5ac45bc` and `be0a07e`. Each cell is black box / lab.
+
+| | `5ac45bc` | `be0a07e` |
+| --- | --- | --- |
+| Voice lost, and longest gap: provider down | 72, 204 ms / 62, 168 ms | 55, 167 ms / 49, 185 ms |
+| PoP killed | 77, 339 ms / 74, 322 ms | 80, 338 ms / 74, 338 ms |
+| Provider down without a controller | 54, 161 ms / 43, 157 ms | 41, 160 ms / 39, 137 ms |
+| Highest stretch | 1.000 / 1.012 | 1.015 / 1.012 |
+| Highest utilization | 82.9% / 82.7% | 82.5% / 82.3% |
+
 ## Full size on 48 machines
 
 There were 5 replicas (4 cores each), a client, 24 hosts with 5 PoPs each and 18 hosts with 9,000 edge processes
@@ -123,12 +133,124 @@ sessions whose indexes had the same low byte. A packet's identity now includes 4
 ## Full size on 97 machines
 
 Failure detection, loss tests, capacity, the forwarding pipeline and elections had all changed, so the check was repeated with
-the same nodes, delays and traffic. To remove the saturated tunnel, the 120 PoPs ran on 64 hosts, the six busiest alone, and the
+the same nodes, delays and traffic. To remove the saturated tunnel, the 120 PoPs ran on 64 hosts, the seven busiest alone, and the
 edges on 27. Every host had 4 cores. Of 94 candidate hosts, the 6 with the most steal time were left out. In the first run the busiest
 tunnel used 76% of a core. Steal time moved between hosts: the worst had 15% over a run, and 49% in one second.
 
 The check became stricter. The schedule gained a rolling restart of the busiest PoPs, in which every lost packet is a
 violation, and now lasts 285 s. A run in which no route's stretch is judged is incomplete.
 
-Two limits of the method remain. Linux counts the datagrams that the provider filter drops as a socket overflow, so during that
-outage the PoPs also see themselves as overloaded. The hosts that lose power and are later destroyed leave no capture.
+The method has two limits. Linux counts the datagrams that the provider filter drops as a socket overflow, so during that
+outage the PoPs also see themselves as overloaded. The three hosts that lose power and are later destroyed left no capture in the
+first pass, and one of 222 s in the second, in which two other captures dropped 0.4% of their packets.
+
+Each run was made once at `5ac45bc`, and once at `be0a07e` after the fixes. **The fault schedule failed both times.** One later fix,
+`3430af9`, has not run on separate machines: the hosts were released too early.
+
+### A provider and the busiest PoP
+
+Neither run had a violation. The last column is `lab run scale-outage`, from two runs of earlier code that were not valid because of steal time.
+Its idle figure is from `scale-probes`, and its PoPs wake only every 10 ms, which saves CPU time.
+
+| | `5ac45bc` | `be0a07e` | One machine |
+| --- | --- | --- | --- |
+| Provider down: voice gap p50 / p99 / max | 83 / 161 / 178 ms | 81 / 204 / 245 ms | p99 276–378, max 302–403 ms |
+| Trading packets lost | 0 | 2 | 0 |
+| The leader knows 99% of the paths; epochs until then | 0.61 s; 2 | 0.63 s; 3 | |
+| 99% of PoPs have reported that epoch | 1.14 s | 1.58 s | |
+| Busiest PoP killed: voice gap p50 / p99 / max | 219 / 287 / 287 ms | 135 / 303 / 314 ms | max 753–945 ms |
+| Highest stretch | 1.056 | 1.084 | Over 1.1 |
+| Cores per PoP, idle / loaded; largest RSS | 0.12 / 0.30; 95 MB | 0.13 / 0.29; 98 MB | 0.038 idle; 92 MB |
+| Cores of the leader; largest RSS of a replica | 0.38 / 0.85; 269 MB | 0.42 / 0.90; 270 MB | 0.8; 0.7 GB |
+| Cores of all 9,000 edges | 4.2 / 16.3; 24 MB | 4.4 / 17.5; 23 MB | |
+| Steal time of the worst host | 15% | 47% | 7–8% |
+
+This still misses 150 ms at p99, 1 s for the rollout, and 5% of a core for an idle PoP.
+
+Choosing hosts in advance did not work: the host with 47% had shown 5 to 6% in the first pass. That run lost about 3,000 voice
+packets in its first second, while paths to that host's PoPs were declared down, and the 2 trading packets were addressed to one of them.
+The host was replaced before the fault schedule, and this run was not repeated.
+
+### Faults of machines, disks and networks
+
+Each cell is `5ac45bc` / `be0a07e`. The worst host had 15% / 23% steal time. Bold losses had no fault of the data plane, and coincide with [herding](#calls-herd-onto-one-transit-pop-not-fixed).
+
+| Fault | Longest time without a write, s | Longest voice gap, ms | Voice packets lost |
+| --- | --- | --- | --- |
+| Power loss on the leader and a follower | 1.8 / 2.0 | 63 / 140 | 0 / 0 |
+| Power loss on all replicas, for 14 s | 15.7 / 15.9 | 148 / 165 | 0 / 0 |
+| Meanwhile, power loss on 5 PoPs | | 497 / 461 | 1,467 / 1,081 |
+| They restart, still without a controller | | 573 / 430 | 0 / 0 |
+| The leader restarts with an empty disk | 0.6 / 0.7 | none / 279 | 0 / 0 |
+| The leader restarts with a disk that is a minute old | 0.7 / 0.7 | 56 / 202 | 0 / 0 |
+| All replicas' disks at 20 operations a second | 0.5 / 0.5 | 66 / 251 | 0 / **2,022** |
+| The leader's disk is full | 0.7 / 0.8 | 114 / 608 | **1,159** / **22,348** |
+| The leader and a follower cannot send to other nodes | 1.8 / 1.2 | 64 / 105 | 0 / 17 |
+| Two pairs of replicas reach only the fifth | 1.0 / 0.5 | 63 / 175 | 0 / 581 |
+| All 12,800 paths between two regions are cut | 0.2 / 0.2 | 1,004 / 1,834 | 18,667 / 55,502 |
+| 5 PoPs can send to no PoP but each other, for 8 s | 0.1 / 0.2 | 877 / 931 | 1,946 / 21,968 |
+| The leader is paused | 0.7 / 0.7 | 104 / 288 | 0 / **3,825** |
+| 5 PoPs are paused | 0.1 / 0.2 | 544 / 991 | 2,038 / 1,045 |
+| The clocks of a third of the hosts step by a day | 0.1 / 0.2 | 132 / 85 | **1,517** / 0 |
+| Rolling drain, restart and immediate undrain of 2 / 6 PoPs | 0.2 / 0.2 | 209 / 165 | **1,566** / 0 |
+| The hosts of 5 PoPs are destroyed | 0.1 / 0.1 | 564 / 563 | 1,328 / 1,498 |
+
+| | `5ac45bc` | `be0a07e` |
+| --- | --- | --- |
+| Acknowledged writes lost; stale or partial reads | 0 of 7,729; 0 of 24,899 | 0 of 7,687; 0 of 24,601 |
+| Of 28.7 million packets: misdelivered, changed or duplicated | 0 | 0 |
+| Sampled route headers with a loop or a changed list | 0 of 772,018 | 0 of 637,252 |
+| `slow_recovery` | **2** bulk flows, 3.25 s | 0 |
+| `lost_packet` in the rolling restart | **1,801** | **296**, all bulk |
+| `stretch` | 0; highest 1.070 | **2** of 1,757; highest 1.102 |
+
+## Findings on 97 machines
+
+### Calls herd onto one transit PoP (not fixed)
+
+All PoPs of a region are about equally far apart, so small errors in the delays decide between routes, and decide alike for every
+pair. At `5ac45bc` the mean route of a call grew from 3.1 to 5.0 PoPs, and one PoP was in up to 68% of a second's sampled routes. The sample
+includes the first packet of each new route, so it overstates such peaks; lasting shares were 20 to 50%. Calls lost packets in bursts of about 100 ms while
+such a PoP carried them, and 200 to 450 demands at a time moved to the next one. The planner knows no limit on a host's packet rate.
+
+`51b0a36` fits clocks to the minima of both directions, and `a92b556` leaves out transit PoPs that gain under 2%. They were measured only together.
+
+| | `5ac45bc` | `be0a07e` |
+| --- | --- | --- |
+| Mean PoPs in a call's route, over 10 s | 3.1 to 5.0 | 2.8 to 3.9 |
+| Highest share of one transit PoP | 68% | 67% |
+| `receive_overflow` drops | 7,015 | 230,361 |
+| Demands rerouted in the first epoch of each new leader | 5, 22, 92, 672, 356, 241 | 51, 40, 35, 860, 15, 278 |
+| Published round trips between two regions: minimum, 1st percentile | 68.3, 69.0 ms | 66.6, 69.1 ms |
+
+Routes became shorter, but the loss grew. One run each, on hosts with different noise, cannot tell whether the code made it worse. The two PoPs that attracted
+the calls while the leader's disk was full shared the host with 23% steal time. Another dropped 93,499 datagrams, and had attracted the calls during the two partitions.
+At least 62,000 of the second pass's drops are those of the paused PoPs, whose counters the first pass lacks.
+
+Some delays are still published too low. Both `stretch` violations compare a route of 35.9 ms with a best one of 32.6 ms, although 99% of the paths between those regions
+measured over 34.4 ms. The promise is about measured delays, so they stand. A guess, not tested: the errors are largest on a late host, which then attracts the calls.
+
+### Bulk loses packets without a fault (not fixed)
+
+At `be0a07e` bulk flows lost packets throughout the run, with no path over 61% of its declared capacity while stable, and the PoPs counted 5,423 `utilization_limit` drops (1,233 before).
+Of the 296 packets lost in the rolling restart, 204 were addressed to the sites of restarted PoPs. The others were not, so drains
+are not the only cause. The capacity guard probably takes a late host for a queue.
+
+### Bulk stopped under an unconfirmed capacity limit (fixed)
+
+Sites now leave a group of 5 PoPs that is cut off, and calls resumed in under 1 s. Two bulk flows stopped again 5 s later, for 3.25 s. The first guess, an
+expired diversion, was wrong: it was the capacity guard (`9f7359d`). In the second pass the longest bulk gap of that fault was 1.4 s.
+
+### `pop undrain` waited for a moving target (fixed)
+
+It waited until the PoP had the current revision and epoch, which continuous writes kept changing. It took 21 s, and 50 s in a second client, so the rolling restart reached only two PoPs.
+Since `116a021` it waits for a fixed revision and epoch, and restart and undrain together took 0.9 to 1.7 s.
+
+### False alarms of the check
+
+One site lost 1 to 4 packets of 18 flows just after its PoP's restart, which first looked like an early return to that PoP. Its recorder had paused for 85 ms,
+then read one burst and lacked its tail, as after a socket overflow. With a buffer of 4 MiB (`a6acec9`), six restarts lost no call packet. `1611364`
+also changed the return to an undrained PoP, so the second pass does not separate the two.
+
+The first pass also showed 47 `answer_without_majority`, because the power loss came 1.5 s after its planned time. With the logged times as
+events, the same records have none. The second pass used logged times from the start.
