@@ -27,7 +27,7 @@ capture. Its tests modify a correct record in 26 ways and expect one kind of vio
 | Highest stretch | 1.041 | 1.040 |
 | Highest utilization | 82.9% | 82.7% |
 
-Both passed again at `5ac45bc` and `be0a07e`. Each cell is black box / lab.
+Both passed again at `0dd55d3`, `5ac45bc`, `be0a07e` and `3430af9`. Each cell is black box / lab.
 
 | | `5ac45bc` | `be0a07e` |
 | --- | --- | --- |
