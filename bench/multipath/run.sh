@@ -25,6 +25,7 @@ measure_tcp() {
   "$vasterline" lab exec "$client" -- iperf3 --client "$address" --parallel 16 --tos 0x20 --time 14 --interval 0.5 --json --get-server-output |
     jq -r --arg name "$1" '"TCP on \($name): \(.end.sum_received.bits_per_second / 1e6 | round) Mbit/s, by half second " +
       ([.server_output_text | scan("SUM.* ([0-9.]+) Mbits")[0]][:8] | join(" "))'
+  wait $! # The next server needs the port.
 }
 
 measure_voice alone
