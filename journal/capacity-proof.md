@@ -127,3 +127,10 @@ port, and the solver did not count them. The same nine seeds on the PlanetLab de
 | Before | 2 | 84.0 to 85.3% |
 | The guard leaves 120 kbit/s more of a declared capacity | 1 | 83.6 to 85.5% |
 | The solver reserves the probes | 0 | 83.2 to 84.2% |
+
+## Open: an undrain after a restart
+
+In two of five contention runs, undraining a restarted PoP lost 26 and 248 voice packets, on the unannounced small path that leaves it.
+A restart forgets the estimate, and the receiver asks for a new burst only if a test queued in the last four periods; in a run without loss that
+was 3.6 s ago. Counting from the last test instead still lost packets in three of four runs, so that is not the only cause, and it was not kept.
+Next to try: the burst is refused when another peer asked first, or one burst measures too much.
