@@ -133,4 +133,5 @@ port, and the solver did not count them. The same nine seeds on the PlanetLab de
 In two of five contention runs, undraining a restarted PoP lost 26 and 248 voice packets, on the unannounced small path that leaves it.
 A restart forgets the estimate, and the receiver asks for a new burst only if a test queued in the last four periods; in a run without loss that
 was 3.6 s ago. Counting from the last test instead still lost packets in three of four runs, so that is not the only cause, and it was not kept.
-Next to try: the burst is refused when another peer asked first, or one burst measures too much.
+Asking for the burst whenever a test had ever queued lost packets in one of four: there the restart was followed by no new estimate.
+One burst is too little. The receiver or the controller should give the old estimate back instead.

@@ -68,7 +68,7 @@ verdict refilled a probe budget, and every failed route was probed five times a 
 now have a ceiling that nothing refills, route probes have one, and nodes that are late test no loss. The ceiling alone was
 not enough.
 
-## Where it stands
+## The first valid runs
 
 Four runs of two minutes with seven faults, on an idle machine without steal, were all valid (emulator p99 2.0 to 2.7 ms).
 Two passed. Each of the others broke the stretch promise for one call in one second, the first stable one after a PoP with a
@@ -81,3 +81,15 @@ lost disk had restarted:
   not traced; candidates are the route's hold-down, the capacity test of a path that has become faster, and the planner's damping.
 
 On hosts that withheld 6 to 17% of the CPU time, every run with traffic was invalid. [lab-cpu.md](lab-cpu.md) continues from there.
+
+## Where it stands
+
+| Commit | Scenario | Result |
+| --- | --- | --- |
+| be0a07e | Seven faults, three times in a row, 0 to 1% steal | Pass. Stretch at most 1.027. The controller faults lost 0, 0 and 4 voice packets. |
+| be0a07e, 3430af9 | `scale-outage` | Both pass. Provider p99 295 and 195 ms; PoP kill 579 and 485 ms. |
+| 3430af9 | `scale-probes` | Pass |
+| 3430af9 | Eight mixed faults, with a lossy provider and a cable cut without a controller | Pass |
+| Up to be0a07e | `scale-herding`, twice | Pass |
+| 3430af9 | `scale-herding`, no steal | **Fail.** Calls stayed off the newly fast path for 13 s, at a stretch of 2.17, and lost 409 packets. Not traced; candidates are the hold-down, a loss verdict and a low capacity estimate. |
+| | `scale-changes`, and the seven faults with seeds 31 and 32, at 6 to 10% steal | Invalid and failed. Two collapsed. |
