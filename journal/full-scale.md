@@ -93,3 +93,17 @@ On hosts that withheld 6 to 17% of the CPU time, every run with traffic was inva
 | Up to be0a07e | `scale-herding`, twice | Pass |
 | 3430af9 | `scale-herding`, no steal | **Fail.** Calls stayed off the newly fast path for 13 s, at a stretch of 2.17, and lost 409 packets. Not traced; candidates are the hold-down, a loss verdict and a low capacity estimate. |
 | | `scale-changes`, and the seven faults with seeds 31 and 32, at 6 to 10% steal | Invalid and failed. Two collapsed. |
+
+Six more runs of 3430af9 on another 32-core machine, none repeated. Two passed:
+
+| Scenario | Steal | Result |
+| --- | --- | --- |
+| Seven faults, seed 31 | vCPUs waited 28% of the time | No report after 240 s. A hang is not ruled out. |
+| Seven faults, seed 32, other victims | 7.5% | **Valid and failed**: 118 stretch violations, the first a call that avoided a healthy primary PoP at 68 s. The kill of two replicas lost 7,280 voice packets. |
+| `scale-changes` | 6.8% | **Valid and failed**: 31 recovery violations, up to 3.3 s after the cable cut. The repaired epoch took 3.1 s. |
+| Seven faults | 4.2% | Pass, but the kill of two replicas lost 511 voice packets |
+| Seven faults | 7.3% | Invalid (emulator p99 934 ms) and failed |
+| Seven faults | 2.0% | Pass |
+
+Three passes in a row on a quiet host had suggested that the promises hold at this size. They do not with a few percent of steal,
+so the lab has too little headroom or the nodes amplify a stall. Trace the cable cut first: it is the only valid run over 3 s.
