@@ -24,7 +24,7 @@ type settings struct {
 	coreCount, shardCount, burstLength int
 	duration, wakeInterval             time.Duration
 	rates                              []float64
-	disableOffload                     bool
+	disableOffload, comparesUpdates    bool
 	seed                               uint64
 }
 
@@ -40,6 +40,7 @@ func main() {
 	flags.DurationVar(&settings.duration, "duration", 4*time.Second, "duration of each measurement")
 	flags.DurationVar(&settings.wakeInterval, "wake-interval", 0, "wake_interval of the PoP")
 	flags.Float64SliceVar(&settings.rates, "rates", nil, "offer these packets per second instead of searching")
+	flags.BoolVar(&settings.comparesUpdates, "updates", false, "repeat each of --rates with 20 revisions and 20 epochs a second")
 	flags.BoolVar(&settings.disableOffload, "disable-offload", false, "turn GSO and GRO off")
 	flags.IntVar(&settings.burstLength, "burst", 1, "packets that a flow other than voice sends back to back")
 	flags.Uint64Var(&settings.seed, "seed", 1, "seed of the flows")
@@ -106,6 +107,9 @@ func (b *benchmark) measurePoP(ctx context.Context, settings *settings) (results
 	}
 	for _, rate := range settings.rates {
 		addTrial(fmt.Sprintf("%.0f", rate), rate, false)
+		if settings.comparesUpdates {
+			addTrial(fmt.Sprintf("%.0f_with_updates", rate), rate, true)
+		}
 	}
 	if err != nil || len(settings.rates) > 0 {
 		return results, err

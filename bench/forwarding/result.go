@@ -25,6 +25,8 @@ type result struct {
 	AllocationsPerPacket float64        `json:"allocations_per_packet"`
 	PathAlarmCount       float64        `json:"path_alarms"`
 	PeakMemoryMiB        int64          `json:"peak_memory_mib"`
+	StealPercent         float64        `json:"steal_percent"`
+	CollectionCount      uint32         `json:"garbage_collections"`
 	Drops                map[string]int `json:"drops"`
 }
 
@@ -41,6 +43,7 @@ func (b *benchmark) runTrial(ctx context.Context, rate float64, duration time.Du
 	if err != nil {
 		return nil, err
 	}
+	startTime := time.Now()
 	total := b.generator.offerLoad(rate, duration)
 	after, err := b.tested.readStatistics(false)
 	if err != nil {
@@ -65,6 +68,8 @@ func (b *benchmark) runTrial(ctx context.Context, rate float64, duration time.Du
 		AllocationsPerPacket: divideRounded(int(after.AllocationCount-before.AllocationCount), receivedCount),
 		PathAlarmCount:       after.Metrics["vasterline_path_alarms_total"] - before.Metrics["vasterline_path_alarms_total"],
 		PeakMemoryMiB:        after.PeakMemoryKiB >> 10,
+		StealPercent:         divideRounded(100*int(after.StealTime-before.StealTime), int(time.Since(startTime))),
+		CollectionCount:      after.CollectionCount - before.CollectionCount,
 		Drops:                map[string]int{},
 	}
 	for key, count := range after.Metrics {
@@ -72,7 +77,7 @@ func (b *benchmark) runTrial(ctx context.Context, rate float64, duration time.Du
 			r.Drops[reason] = int(count - before.Metrics[key])
 		}
 	}
-	fmt.Fprintf(os.Stderr, "%.0fk of %.0fk packets/s, %.0fk/CPU-s, per message %.1f, voice ms %.1f loss %.2f%%, other ms %.1f, reordered %d, alarms %.0f, allocations %.3f, drops %v\n",
-		r.Rate/1e3, r.OfferedRate/1e3, r.Efficiency/1e3, r.PacketsPerMessage, r.VoiceDelayMs, r.VoiceLossPercent, r.OtherDelayMs, r.ReorderedCount, r.PathAlarmCount, r.AllocationsPerPacket, r.Drops)
+	fmt.Fprintf(os.Stderr, "%.0fk of %.0fk packets/s, %.0fk/CPU-s, per message %.1f, voice ms %.1f loss %.2f%%, other ms %.1f, reordered %d, alarms %.0f, allocations %.3f, collections %d, steal %.1f%%, drops %v\n",
+		r.Rate/1e3, r.OfferedRate/1e3, r.Efficiency/1e3, r.PacketsPerMessage, r.VoiceDelayMs, r.VoiceLossPercent, r.OtherDelayMs, r.ReorderedCount, r.PathAlarmCount, r.AllocationsPerPacket, r.CollectionCount, r.StealPercent, r.Drops)
 	return r, ctx.Err()
 }

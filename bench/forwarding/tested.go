@@ -36,9 +36,10 @@ const (
 
 // statistics are the totals of the tested process since its start.
 type statistics struct {
-	CPUTime         time.Duration
-	AllocationCount uint64
-	PeakMemoryKiB   int64
+	CPUTime, StealTime time.Duration
+	CollectionCount    uint32
+	AllocationCount    uint64
+	PeakMemoryKiB      int64
 	// Metrics is keyed by the name and label values, joined by spaces.
 	Metrics map[string]float64
 }
@@ -101,10 +102,12 @@ func writeStatistics(registry *prometheus.Registry) error {
 	var usage syscall.Rusage
 	runtime.ReadMemStats(&memory)
 	families, err := registry.Gather()
-	if err = errors.Join(err, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
+	cores, coresErr := harness.ListCores()
+	stealTime, stealErr := harness.ReadStealTime(cores)
+	if err = errors.Join(err, coresErr, stealErr, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
 		return err
 	}
-	totals := statistics{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), memory.Mallocs, usage.Maxrss, map[string]float64{}}
+	totals := statistics{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), stealTime, memory.NumGC, memory.Mallocs, usage.Maxrss, map[string]float64{}}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			words := []string{family.GetName()}

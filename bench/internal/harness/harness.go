@@ -7,11 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 )
@@ -73,6 +75,22 @@ func ReadCPUTime(process *os.Process) (time.Duration, error) {
 	var value unix.Timespec
 	err := unix.ClockGettime(int32(^process.Pid<<3|2), &value) // the ID that clock_getcpuclockid(3) computes
 	return time.Duration(value.Nano()), err
+}
+
+// ReadStealTime returns the mean time for which the hypervisor has withheld each of cores.
+func ReadStealTime(cores []string) (time.Duration, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	statistics, err := filesystem.Stat()
+	var seconds float64
+	for core, times := range statistics.CPU {
+		if slices.Contains(cores, strconv.FormatInt(core, 10)) {
+			seconds += times.Steal
+		}
+	}
+	return time.Duration(seconds * float64(time.Second) / float64(len(cores))), err
 }
 
 // ListCores returns the numbers of the cores that this process may use.
