@@ -17,6 +17,7 @@ type receiver struct {
 	node         *Node
 	queue        tun.Queue
 	writtenCount uint64
+	hedges       mesh.HedgeFilter
 
 	assignment *vasterlinev1.Assignment
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
@@ -34,6 +35,9 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 	switch recordType {
 	case wire.RecordPacket:
 		record, reason := peer.AcceptPacket(value)
+		if reason == drop.None {
+			record.Packet, reason = r.hedges.AcceptPacket(record.Packet)
+		}
 		if reason == drop.None {
 			r.writePacket(record.Packet)
 		}

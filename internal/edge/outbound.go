@@ -23,6 +23,7 @@ type sender struct {
 	node    *Node
 	queue   tun.Queue
 	flow    ippacket.Flow
+	tagger  mesh.HedgeTagger
 	batches [mesh.MaxRunners][][]byte
 }
 
@@ -76,11 +77,16 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		return drop.TooBig
 	}
 	treatment := s.node.treatments.byLabel[s.flow.Label(s.node.site)]
-	if treatment&wire.TreatmentDiverted != 0 {
-		if standby := s.node.standby.Load(); standby != nil && standby != active && standby.peer.Selection().Quality() > link.Suspect {
-			s.SendPacket(standby.peer, treatment&^wire.TreatmentDiverted, packet)
-		} else {
+	isDiverted := treatment&wire.TreatmentDiverted != 0
+	if isDiverted || treatment&wire.TreatmentExpedited != 0 && active.peer.Selection().IsSilent() {
+		switch standby := s.node.standby.Load(); {
+		case standby == nil || standby == active || standby.peer.Selection().Quality() <= link.Suspect:
 			treatment &^= wire.TreatmentDiverted
+		case isDiverted:
+			s.SendPacket(standby.peer, treatment&^wire.TreatmentDiverted, packet)
+		default:
+			packet = s.tagger.TagPacket(packet)
+			s.SendPacket(standby.peer, treatment|wire.TreatmentSecondCopy, packet)
 		}
 	}
 	s.SendPacket(active.peer, treatment, packet)

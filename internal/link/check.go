@@ -12,12 +12,16 @@ const (
 	// that has gone down, from retryInterval.
 	checkInterval = 10 * time.Millisecond
 	retryInterval = 25 * time.Millisecond
+	// A stalled node must read the checks of all its peers when it resumes.
+	unansweredCheckInterval = 100 * time.Millisecond
 )
 
 // check collects the evidence for a verdict, for as long as an urgent acknowledgement is overdue.
 type check struct {
 	overdue                ProviderSet
 	startedAt, lastRoundAt time.Duration
+	// isUnanswered means that two providers are overdue and none acknowledges. isSilent follows after a timeout.
+	isUnanswered, isSilent bool
 }
 
 // CheckPaths probes every path now. Those that do not answer go down. Poll must follow.
@@ -30,7 +34,7 @@ func (l *Link) CheckPaths() {
 // updateCheck acts on overdue acknowledgements and returns the next deadline.
 func (l *Link) updateCheck(now time.Duration) time.Duration {
 	next, wasRunning := Never, l.check.overdue != 0
-	l.check.overdue = 0
+	l.check.overdue, l.check.isUnanswered, l.check.isSilent = 0, false, false
 	for _, current := range l.paths {
 		next = min(next, l.expireExpectations(now, current))
 		l.checkSilence(current)
@@ -93,6 +97,9 @@ func (l *Link) checkSilence(current *path) {
 func (l *Link) planCheck(now time.Duration, actions *Actions) {
 	state := &l.check
 	interval := min(max(checkInterval, (state.lastRoundAt-state.startedAt)/2), BackboneProbeInterval)
+	if state.isUnanswered {
+		interval = max(interval, unansweredCheckInterval)
+	}
 	if state.overdue == 0 || !actions.isDue(now, state.lastRoundAt, interval) {
 		return
 	}

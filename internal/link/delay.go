@@ -58,7 +58,7 @@ func (l *Link) addDelaySample(now time.Duration, acked *path, arrival wire.Provi
 	if roundTrip < 0 || arrival == wire.AnyProvider {
 		roundTrip = now - acked.confirmedAt
 	}
-	acked.delay.addSample(now, rawDelay, roundTrip, l.getStallAllowance(now))
+	acked.delay.addSample(now, rawDelay, roundTrip, l.getStallAllowance(now)+max(l.releasedAt-acked.confirmedAt, 0))
 }
 
 // addSample takes in slack how much of a rise the lateness of the two nodes can explain.

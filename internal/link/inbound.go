@@ -12,8 +12,7 @@ const (
 	staleGapAge = 1200 * time.Millisecond
 	// maxCountedGap keeps one short interruption from looking like sustained loss.
 	maxCountedGap = 10
-	// A path that is silent for minInterruption has missed a probe. Acknowledgements say so for interruptionMemory.
-	minInterruption    = BackboneProbeInterval * 6 / 5
+	// A counter gap that spans falseAlarmDuration is an interruption. Acknowledgements say so for interruptionMemory.
 	interruptionMemory = 4 * BackboneProbeInterval
 )
 
@@ -60,7 +59,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.SendTime.Sub(state.ack.SendTime) > 0 || now-state.lastReceivedAt > maxAckAge {
 		state.ack.SendTime, state.ack.ReceiveTime = header.SendTime, wire.NewTimestamp(reception.ArrivedAt)
 	}
-	if now-state.lastReceivedAt >= minInterruption {
+	if reception.MissingCount > 0 && header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() >= falseAlarmDuration {
 		state.resumedAt = now
 	}
 	state.lastReceivedAt, l.lastArrivalAt = now, max(l.lastArrivalAt, reception.ArrivedAt)

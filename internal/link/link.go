@@ -69,8 +69,10 @@ type Link struct {
 	isPeerOverflowing bool
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
 	readAt, lastArrivalAt time.Duration
-	// confirmedAt is the latest confirmedAt of any path.
-	confirmedAt time.Duration
+	// confirmedAt is the latest confirmedAt of any path, and lastAckAt when one last advanced.
+	confirmedAt, lastAckAt time.Duration
+	// releasedAt is when the datagrams of the last silence left, if something beside this node held them.
+	releasedAt time.Duration
 	// resetAt is when the peer was first heard.
 	resetAt time.Duration
 	// lastTrafficAt is when customer traffic was last sent on any path.
@@ -245,8 +247,8 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
 	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
-	// Only the acknowledgements were lost, which is a failure of the opposite direction.
-	if !acked.liveness.isAlive && ack.IsUninterrupted && sentAt-acked.confirmedAt >= minInterruption {
+	// The path lost nothing: the peer was late, or the opposite direction failed.
+	if !acked.liveness.isAlive && ack.IsUninterrupted {
 		l.peerDamper.CancelFailure()
 		acked.liveness.damper.CancelFailure()
 	}
@@ -257,7 +259,7 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	needsPoll := !wasInterrupted && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
 	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
-	if needsPoll || l.check.overdue.Contains(ack.Provider) || l.rankPath(now, acked) != previousRank {
+	if needsPoll || l.check.isSilent || l.check.overdue.Contains(ack.Provider) || l.rankPath(now, acked) != previousRank {
 		return now
 	}
 	return acked.size.nextProbeAt

@@ -12,8 +12,8 @@ import (
 //
 //   - A path is down when the peer lacks its datagrams and has later ones from another provider.
 //     A stall delays all providers alike, so this needs no timeout.
-//   - The peer is down when it acknowledges nothing on any provider. Only this looks like a stall,
-//     so only its timeout follows the lateness of the two nodes.
+//   - The peer is down when it acknowledges nothing on any provider. A stall looks the same, so
+//     this takes maxStall. Until then the peer is silent, and calls get a second copy that avoids it.
 
 // BackboneProbeInterval is the time between scheduled probes of a path between PoPs.
 const BackboneProbeInterval = 500 * time.Millisecond
@@ -42,9 +42,18 @@ const (
 	minMissingCount, burstMissingCount = 3, 40
 	burstMemory                        = 30 * time.Second
 
-	// A peer is down when its acknowledgements are overdue by this much. The failure of an access
-	// link needs no notice to cross the backbone, which leaves more of the same gap for detection.
-	backboneSilenceTimeout, accessSilenceTimeout = 100 * time.Millisecond, 170 * time.Millisecond
+	// maxStall is how long a peer may go without acknowledging anything before it can be down.
+	maxStall = 750 * time.Millisecond
+)
+
+// peerTimeouts holds how long after its acknowledgements are overdue a peer is silent, and down.
+type peerTimeouts struct{ silent, down time.Duration }
+
+// The silence of an access link needs no notice to cross the backbone, which leaves more of the same gap
+// for detection. An idle one has no recent acknowledgement, so maxStall does not protect it.
+var (
+	backboneTimeouts = peerTimeouts{20 * time.Millisecond, 100 * time.Millisecond}
+	accessTimeouts   = peerTimeouts{80 * time.Millisecond, 200 * time.Millisecond}
 )
 
 // liveness decides whether an outbound path delivers.
@@ -114,7 +123,10 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 		l.ackTimer.addSample(now - oldest.dueAt)
 	}
 	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
-	l.confirmedAt = max(l.confirmedAt, sentAt)
+	if l.check.isSilent {
+		l.releasedAt = now - acked.delay.roundTrip
+	}
+	l.confirmedAt, l.lastAckAt = max(l.confirmedAt, sentAt), now
 	wasInterrupted = l.monitor.confirmPort(now, sentAt, acked.provider) >= acked.confirmedAt
 	if state.isAlive {
 		return wasInterrupted
@@ -159,7 +171,7 @@ func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
 	if missingCount > 1 && l.hasBurstyLoss(now) {
 		requiredCount, state.trainLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
 	}
-	if missingCount < requiredCount || missingUntil-first.sentAt < maxJitter+Tick/2 {
+	if missingCount < requiredCount || missingUntil-max(first.sentAt, l.releasedAt) < maxJitter+Tick/2 {
 		return state.trainLength > 0
 	}
 	l.failPath(now, first.sentAt, judged, minFlapDuration)
@@ -167,34 +179,42 @@ func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
 	return true
 }
 
-// judgePeer takes all paths down if the peer is silent, and otherwise returns when it next may be.
+// judgePeer decides whether the peer is silent or down, and returns when that may next change.
 func (l *Link) judgePeer(now time.Duration) time.Duration {
-	silentSince, aliveCount, silentCount, hasCalls := Never, 0, 0, false
+	overdueAt, aliveCount, overdueCount := Never, 0, 0
 	for _, current := range l.paths {
 		if !current.liveness.isAlive {
 			continue
 		}
-		aliveCount, hasCalls = aliveCount+1, hasCalls || current.carriesExpedited(now)
+		aliveCount++
 		if expected, ok := current.liveness.findUrgent(l.confirmedAt + time.Microsecond); ok && l.getDeadline(expected) <= l.readAt {
-			silentSince, silentCount = min(silentSince, l.getDeadline(expected)), silentCount+1
+			overdueAt, overdueCount = min(overdueAt, l.getDeadline(expected)), overdueCount+1
 		}
 	}
-	// Calls do not wait for the round trip of the slowest provider, unless two bursts may coincide.
-	if silentCount == 0 || silentCount < aliveCount && (silentCount < 2 || !hasCalls || l.hasBurstyLoss(now)) {
+	if l.check.isUnanswered = overdueCount >= min(aliveCount, 2); !l.check.isUnanswered {
 		return Never
 	}
-	timeout := accessSilenceTimeout
+	timeouts := accessTimeouts
 	if l.profile.Backbone {
-		timeout = backboneSilenceTimeout
+		timeouts = backboneTimeouts
 	}
 	// A node that was paused starts its check late, and has yet to give the peer time to answer.
-	if deadline := max(silentSince, l.check.startedAt) + timeout + l.getStallAllowance(now); deadline > l.readAt {
-		return deadline
+	overdueAt = max(overdueAt, l.check.startedAt)
+	silentAt, downAt := overdueAt+max(timeouts.silent, l.getStallAllowance(now)), Never
+	if overdueCount == aliveCount {
+		downAt = max(overdueAt+timeouts.down, l.lastAckAt+maxStall)
 	}
-	for _, silent := range l.paths {
-		l.failPath(now, max(silentSince, l.check.startedAt), silent, minFlapDuration)
+	switch {
+	case downAt <= l.readAt:
+		for _, failed := range l.paths {
+			l.failPath(now, overdueAt, failed, minFlapDuration)
+		}
+		return Never
+	case silentAt <= l.readAt:
+		l.check.isSilent = true
+		return downAt
 	}
-	return Never
+	return min(silentAt, downAt)
 }
 
 func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, retryDuration time.Duration) {

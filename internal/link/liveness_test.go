@@ -57,17 +57,21 @@ func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
 	}
 }
 
-func TestSilenceTimeoutFollowsLatenessAndUnreadInput(t *testing.T) {
-	measureTimeout := func(lateness, backlog time.Duration) time.Duration {
+func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
+	measureTimeouts := func(lateness, backlog time.Duration) (timeouts peerTimeouts) {
 		silent, now := newSilentLink(), lastDeliveryAt+60*time.Millisecond
-		silent.peerLateness = lateness
-		for ; silent.hasAlivePath() && now < lastDeliveryAt+time.Second; now += Tick {
-			silent.Poll(now, now-backlog, &Actions{})
+		silent.peerLateness, silent.hasHeartbeat = lateness, true
+		for ; silent.hasAlivePath() && now < lastDeliveryAt+2*time.Second; now += Tick {
+			if silent.Poll(now, now-backlog, &Actions{}); timeouts.silent == 0 && silent.selection.IsSilent() {
+				timeouts.silent = now - lastDeliveryAt
+			}
+			timeouts.down = now - lastDeliveryAt
 		}
-		return now - lastDeliveryAt
+		assert.False(t, silent.selection.IsSilent())
+		return timeouts
 	}
-	base := measureTimeout(0, 0)
-	assert.Less(t, base, 250*time.Millisecond)
-	assert.InDelta(t, base+200*time.Millisecond, measureTimeout(110*time.Millisecond, 0), float64(Tick))
-	assert.GreaterOrEqual(t, measureTimeout(0, 100*time.Millisecond), base+100*time.Millisecond)
+	base := measureTimeouts(0, 0)
+	assert.Equal(t, peerTimeouts{140 * time.Millisecond, maxStall}, base)
+	assert.Equal(t, peerTimeouts{260 * time.Millisecond, maxStall}, measureTimeouts(110*time.Millisecond, 0))
+	assert.Equal(t, maxStall+100*time.Millisecond, measureTimeouts(0, 100*time.Millisecond).down)
 }

@@ -40,6 +40,7 @@ const (
 	selectionFirstShift   = 16
 	selectionSecondShift  = 20
 	selectionQualityShift = 24
+	selectionSilent       = 1 << 29
 	selectionInDoubt      = 1 << 30
 	selectionPeerHoldDown = 1 << 31
 )
@@ -53,6 +54,10 @@ func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0
 
 // IsInDoubt reports whether an acknowledgement is overdue on the best path, and another path works.
 func (s Selection) IsInDoubt() bool { return s&selectionInDoubt != 0 }
+
+// IsSilent reports whether the peer has stopped acknowledging expedited traffic or heartbeats, and is not
+// yet known to be down.
+func (s Selection) IsSilent() bool { return s&selectionSilent != 0 }
 
 // SelectProvider returns preferred, unless another path has a better quality. Otherwise it returns
 // the best provider for copy 0 of a packet, and another one for copy 1.
@@ -140,6 +145,9 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 		Selection(quality)<<selectionQualityShift
 	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
 		l.selection |= selectionInDoubt
+	}
+	if l.check.isSilent && (l.hasHeartbeat || l.hasExpeditedTraffic(now)) {
+		l.selection |= selectionSilent
 	}
 	if releaseAt := l.peerDamper.ReleaseTime(); now < releaseAt {
 		l.selection |= selectionPeerHoldDown

@@ -43,7 +43,8 @@ func convertQuality(quality link.Quality) failover.State {
 func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.backboneMutex.Lock()
 	wasReachable, wasIsolated := changed.isReachable, n.isIsolated()
-	changed.link = failover.Neighbor{State: convertQuality(changed.peer.Selection().Quality()), RoundTrip: link.Never}
+	selection := changed.peer.Selection()
+	changed.link = failover.Neighbor{State: convertQuality(selection.Quality()), RoundTrip: link.Never, IsSilent: selection.IsSilent()}
 	changed.isReachable = false
 	measurements, _ := changed.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	var pathStates pathStates

@@ -54,7 +54,7 @@ func (w *worker) countCopies(header wire.RouteHeader) int {
 }
 
 func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) drop.Reason {
-	if len(plaintext) < wire.DestinationSize || !ippacket.Parse(plaintext[wire.DestinationSize:], &w.flow) {
+	if _, packet := wire.CutHedgeTag(plaintext[min(wire.DestinationSize, len(plaintext)):]); !ippacket.Parse(packet, &w.flow) {
 		return drop.MalformedPacket
 	}
 	tenant, siteID := wire.TenantID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
@@ -62,6 +62,8 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	if reachability := site.getReachability(); reachability != wire.Reachable &&
 		w.replies.allow(w.Now(), replyKey{replySiteNotice, uint32(header.Segment(0).PoP()), uint32(siteID)}) {
 		w.notifyIngress(header, wire.SiteNotice{Site: siteID, Reachability: reachability})
+	} else if site.isSilent() {
+		w.reportSilence(header, wire.Silence{Site: siteID})
 	}
 	// The ingress may hold another revision, so both ends must agree on the owner of the address.
 	if !w.decisions.OwnsAddress(w.config.policy, tenant, siteID, w.flow.Destination) {

@@ -7,15 +7,19 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
+	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 // classifiedPacket is a customer packet that policy has allowed.
 type classifiedPacket struct {
+	// data may start with a hedge tag.
 	data        []byte
 	flowLabel   uint32
 	destination *policy.Site
 	class       *policy.Class
+	// hedgeSegments is the route of the second copy of a hedged packet, and otherwise empty.
+	hedgeSegments wire.SegmentList
 }
 
 func getTreatment(service wire.Service, copyCount int) wire.Treatment {
@@ -35,10 +39,12 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 	if reason != drop.None {
 		return reason
 	}
-	packet, reason := w.classifyPacket(source, record.Packet)
+	_, untagged := wire.CutHedgeTag(record.Packet)
+	packet, reason := w.classifyPacket(source, untagged)
 	if reason != drop.None {
 		return reason
 	}
+	packet.data = record.Packet
 	// A drain may be complete before the edge's next probe would tell it to leave.
 	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
 		w.sendAccessStatus(source)
@@ -53,6 +59,9 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	source.recordPacket(w.Now())
 	if !w.applySiteRate(source, packet) {
 		return drop.RateLimit
+	}
+	if received&wire.TreatmentSecondCopy != 0 {
+		return w.forwardSecondCopy(source, packet)
 	}
 	egress, ok := w.selectEgress(packet)
 	hint := wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: treatment}
@@ -70,11 +79,19 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	}
 	w.counters[stageIngress].add(len(packet.data))
 	if egress.aggregate == nil {
-		destination := w.node.sites.find(packet.destination.ID)
-		destination.recordIngress(w.node.id)
-		return w.deliverPacket(destination, treatment, packet.data)
+		if packet.class.Service == wire.ServiceExpedited && w.node.sites.find(packet.destination.ID).isSilent() {
+			w.hedgePacket(packet)
+		}
+		return w.deliverLocally(packet)
 	}
 	return w.admitPacket(egress, packet)
+}
+
+// deliverLocally is for a packet whose ingress is also its egress.
+func (w *worker) deliverLocally(packet *classifiedPacket) drop.Reason {
+	destination := w.node.sites.find(packet.destination.ID)
+	destination.recordIngress(w.node.id)
+	return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.data)
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {
@@ -84,7 +101,7 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 	label := w.flow.Label(source.id)
 	switch decision := w.decisions.Classify(w.config.policy, source.id, &w.flow, label); decision.Verdict {
 	case policy.Forward:
-		return classifiedPacket{data, label, decision.Destination, decision.Class}, drop.None
+		return classifiedPacket{data: data, flowLabel: label, destination: decision.Destination, class: decision.Class}, drop.None
 	case policy.NoRoute:
 		w.sendICMPError(source, data, ippacket.NoRoute())
 		return classifiedPacket{}, drop.NoRoute
@@ -105,7 +122,8 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 	}
 }
 
-// stampPacket seals each copy of packet for the egress and sends it along its list.
+// stampPacket seals each copy of packet for the egress and sends it along its list. It ignores
+// chosen if packet has hedgeSegments.
 func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
 	keys := egress.aggregate.egress.peer.CurrentSession()
 	if keys == nil {
@@ -119,20 +137,35 @@ func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet
 		Service:   packet.class.Service,
 	}
 	payloadID, reason := keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)), drop.UnknownPoP
-	for copyNumber, candidate := range chosen.Copies[:packet.class.Copies] {
+	if packet.hedgeSegments.Len() > 0 {
+		stamp.Segments, stamp.Copy = packet.hedgeSegments, 1
+		return w.sealCopy(&stamp, keys, payloadID, packet)
+	}
+	copyCount := packet.class.Copies
+	if stamp.Service == wire.ServiceExpedited && w.isRouteSilent(&chosen.Copies[0], packet) && w.hedgePacket(packet) {
+		copyCount = 1
+	}
+	for copyNumber, candidate := range chosen.Copies[:copyCount] {
 		stamp.Segments, stamp.Copy = candidate.Segments, uint8(copyNumber)
-		header, payload, copyReason := w.beginRouted(&stamp, wire.DestinationSize+len(packet.data)+wire.TagSize)
-		if reason = max(reason, copyReason); header == nil { // drop.None is the greatest.
+		copyReason := w.sealCopy(&stamp, keys, payloadID, packet)
+		if reason = max(reason, copyReason); copyReason != drop.None { // drop.None is the greatest.
 			continue
 		}
+		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target, stamp.Service); isDue {
+			w.sendRequest(candidate.Segments, stamp.Service, probe)
+		}
+	}
+	return reason
+}
+
+func (w *worker) sealCopy(stamp *wire.Stamp, keys *session.Session, payloadID wire.PayloadID, packet *classifiedPacket) drop.Reason {
+	header, payload, reason := w.beginRouted(stamp, wire.DestinationSize+len(packet.data)+wire.TagSize)
+	if header != nil {
 		binary.BigEndian.PutUint32(payload, uint32(packet.destination.Tenant))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
 		copy(payload[wire.DestinationSize:], packet.data)
 		header.SetPayloadID(payloadID)
 		w.EndSealedRecord(keys)
-		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target, stamp.Service); isDue {
-			w.sendRequest(candidate.Segments, stamp.Service, probe)
-		}
 	}
 	return reason
 }

@@ -20,6 +20,10 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		if w.config.policy.Site(notice.Site) != nil {
 			tracker.HandleSiteNotice(now, sender, notice)
 		}
+	} else if notice, _, ok := wire.ParseMessage[wire.Silence](encoded); ok {
+		if notice.Site == 0 || w.config.policy.Site(notice.Site) != nil {
+			tracker.HandleSilence(now, sender, notice)
+		}
 	} else if probe, _, ok := wire.ParseMessage[wire.TraceProbe](encoded); ok {
 		w.answerTraceProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.TraceReply](encoded); ok {

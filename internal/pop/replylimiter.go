@@ -24,17 +24,22 @@ type replyKind uint8
 const (
 	replyHopDown replyKind = iota
 	replySiteNotice
+	replySilence
 	replyFlowHint
 	replyStatus
 	replyICMP
 )
 
-// minReplyInterval lets every packet of a call repeat a notice.
-const minReplyInterval = 15 * time.Millisecond
+func (k replyKind) getInterval() time.Duration {
+	if k == replySilence { // It stops no packets, and follows every stall.
+		return 50 * time.Millisecond
+	}
+	return 15 * time.Millisecond // Every packet of a call repeats the notice.
+}
 
 func (l *replyLimiter) allow(now time.Duration, key replyKey) bool {
 	slot := &l.slots[maphash.Comparable(digestSeed, key)%uint64(len(l.slots))]
-	if slot.key == key && now-slot.sentAt < minReplyInterval {
+	if slot.key == key && now-slot.sentAt < key.kind.getInterval() {
 		return false
 	}
 	slot.key, slot.sentAt = key, now

@@ -96,10 +96,14 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 	return w.forwardPacket(source, &packet, getTreatment(packet.class.Service, packet.class.Copies))
 }
 
-// sendSitePacket sends a valid IP packet to the site's edge or router.
+// sendSitePacket sends a valid IP packet, which may have a hedge tag, to the site's edge or router.
 func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet []byte) drop.Reason {
 	if site.tunnel != nil {
-		return w.sendRouterPacket(site, packet)
+		untagged, reason := site.hedges.AcceptPacket(packet)
+		if reason != drop.None {
+			return reason
+		}
+		return w.sendRouterPacket(site, untagged)
 	}
 	w.SendPacket(site.peer, treatment, packet)
 	return drop.None

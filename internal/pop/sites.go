@@ -19,6 +19,8 @@ type attachedSite struct {
 	peer         *mesh.Peer
 	tunnel       *wireguard.Tunnel
 	lastPacketAt atomic.Int64
+	// hedges is for a router. An edge has its own.
+	hedges mesh.HedgeFilter
 	// assignment is the document that the edge is fetching.
 	assignment atomic.Pointer[encodedAssignment]
 	rates      atomic.Pointer[siteRates]

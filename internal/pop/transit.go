@@ -11,7 +11,7 @@ import (
 func (w *worker) handleRouted(sender *neighbor, value []byte) drop.Reason {
 	header, payload, ok := wire.ParseRouteHeader(value)
 	switch {
-	case !ok || len(payload) > wire.DestinationSize+wire.MaxPacketSize+wire.TagSize:
+	case !ok || len(payload) > wire.DestinationSize+wire.MaxTaggedPacketSize+wire.TagSize:
 		return drop.Malformed
 	case !w.validateSegments(sender, header):
 		return drop.InvalidSegmentList
@@ -40,6 +40,8 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 			return drop.UnknownPoP
 		}
 		// The packet is sent all the same, in case the alarm is false.
+	} else if next.peer.Selection().IsSilent() {
+		w.reportSilence(header, wire.Silence{Next: nextID})
 	}
 	header.AdvanceIndex()
 	hop := next.selectHop(header)

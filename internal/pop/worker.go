@@ -66,6 +66,7 @@ type worker struct {
 
 	flow          ippacket.Flow
 	scratch       []byte
+	tagger        mesh.HedgeTagger
 	probeRequests []failover.ProbeRequest
 	controlRoutes []wire.SegmentList
 }

@@ -62,7 +62,7 @@ type Ack struct {
 	IsPortDown bool
 	// IsOverflowing says that the receiver itself has just dropped datagrams.
 	IsOverflowing bool
-	// IsUninterrupted says that no scheduled probe on the path has recently been missing.
+	// IsUninterrupted says that the path has recently had no outage, however late its datagrams were read.
 	IsUninterrupted bool
 	// Lateness is the recent peak of how late the receiver has run.
 	Lateness time.Duration

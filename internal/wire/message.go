@@ -16,6 +16,7 @@ const (
 	MessageAssignmentChunk
 	MessageTraceProbe
 	MessageTraceReply
+	MessageSilence
 )
 
 // Message is a fixed-size structure, encoded big-endian in field order after its type. Messages
@@ -91,6 +92,13 @@ type SiteNotice struct {
 	Reachability Reachability
 }
 
+// Silence tells an ingress PoP that the sender's peer has stopped acknowledging, but is not known to
+// be down. The peer is Site or, if that is 0, the PoP Next.
+type Silence struct {
+	Next PoPID
+	Site SiteID
+}
+
 // FlowHint tells an edge the treatment that the policy gives a flow.
 type FlowHint struct {
 	FlowLabel uint32
@@ -123,6 +131,9 @@ func (HopDown) Type() MessageType { return MessageHopDown }
 
 // Type implements Message.
 func (SiteNotice) Type() MessageType { return MessageSiteNotice }
+
+// Type implements Message.
+func (Silence) Type() MessageType { return MessageSilence }
 
 // Type implements Message.
 func (FlowHint) Type() MessageType { return MessageFlowHint }

@@ -12,6 +12,8 @@ const (
 	// TreatmentDiverted packets are forwarded by the site's standby PoP. The active PoP gets a copy
 	// with this flag, which it only checks.
 	TreatmentDiverted
+	// TreatmentSecondCopy marks what an edge sends to its standby PoP while the active one is silent.
+	TreatmentSecondCopy
 )
 
 // HeaderSize returns the number of bytes before the packet in a RecordPacket.
@@ -48,12 +50,13 @@ func ParseAccessPacket(value []byte) (AccessPacket, bool) {
 	}
 	parsed := AccessPacket{Treatment: Treatment(value[0])}
 	packetSize := len(value) - parsed.Treatment.HeaderSize()
-	if packetSize <= 0 || packetSize > MaxPacketSize {
+	if packetSize <= 0 {
 		return AccessPacket{}, false
 	}
 	if parsed.Treatment&TreatmentDuplicated != 0 {
 		parsed.Sequence = getUint48(value[1:])
 	}
 	parsed.Packet = value[len(value)-packetSize:]
-	return parsed, true
+	_, packet := CutHedgeTag(parsed.Packet)
+	return parsed, len(packet) <= MaxPacketSize
 }

@@ -92,16 +92,18 @@ func (c *busyConn) Send(messages []udpio.Message) int {
 	return c.Conn.Send(messages)
 }
 
+type flowCounts struct{ moved, hedged int }
+
 // countMovedFlows records the flows' paths for a second, and returns how many then take another one
-// within duration.
-func (b *backbone) countMovedFlows(duration time.Duration) int {
+// within duration: with their first copy, or with the second copy of a hedged packet.
+func (b *backbone) countMovedFlows(duration time.Duration) flowCounts {
 	type flowPath struct {
 		label    uint32
 		segments wire.SegmentList
 		index    int
 		provider wire.ProviderID
 	}
-	isKnown, isMoved, recordingEnd := map[flowPath]bool{}, map[uint32]bool{}, time.Now().Add(time.Second)
+	isKnown, isMoved, recordingEnd := map[flowPath]bool{}, [2]map[uint32]bool{{}, {}}, time.Now().Add(time.Second)
 	b.network.setObserver(func(datagram memnet.Datagram) {
 		linkHeader, body, ok := wire.ParseHeader(datagram.Data)
 		source, _, _ := b.network.topology.ParseAddress(datagram.Source.Addr().As4())
@@ -115,14 +117,14 @@ func (b *backbone) countMovedFlows(duration time.Duration) int {
 				if time.Now().Before(recordingEnd) {
 					isKnown[taken] = true
 				} else if !isKnown[taken] {
-					isMoved[taken.label] = true
+					isMoved[header.Copy()][taken.label] = true
 				}
 			}
 		}
 	})
 	time.Sleep(time.Second + duration)
 	b.network.setObserver(nil)
-	return len(isMoved)
+	return flowCounts{len(isMoved[0]), len(isMoved[1])}
 }
 
 func (b *backbone) findBusiestHome(flows []*flow) int {
@@ -173,14 +175,15 @@ func TestDetectionStatistics(t *testing.T) {
 	}
 	const quietDuration = 20 * time.Second
 	type result struct {
-		movedCount, datagramRate int
-		gaps                     [3][]time.Duration
+		flowCounts
+		datagramRate int
+		gaps         [3][]time.Duration
 	}
 	var mutex sync.Mutex
 	results := make([]result, len(disturbances))
 	measure := func(b *backbone, total *result) {
 		b.network.takeTotals()
-		measured := result{movedCount: b.countMovedFlows(quietDuration - time.Second)}
+		measured := result{flowCounts: b.countMovedFlows(quietDuration - time.Second)}
 		measured.datagramRate = b.network.countDatagrams() / int(quietDuration.Seconds()) / int(*detectionSeeds)
 		provider := b.network.topology.Providers[int(b.options.seed)%len(b.network.topology.Providers)]
 		for index, fail := range []failure{
@@ -199,7 +202,8 @@ func TestDetectionStatistics(t *testing.T) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		total.movedCount += measured.movedCount
+		total.moved += measured.moved
+		total.hedged += measured.hedged
 		total.datagramRate += measured.datagramRate
 		for index, gaps := range measured.gaps {
 			total.gaps[index] = append(total.gaps[index], gaps...)
@@ -220,7 +224,7 @@ func TestDetectionStatistics(t *testing.T) {
 		if total.datagramRate == 0 {
 			continue
 		}
-		fmt.Printf("%-7s moved_flows=%d datagrams_per_second=%d", disturbances[index].name, total.movedCount, total.datagramRate)
+		fmt.Printf("%-7s moved_flows=%d hedged_flows=%d datagrams_per_second=%d", disturbances[index].name, total.moved, total.hedged, total.datagramRate)
 		for kind, name := range [...]string{"provider", "transit", "home"} {
 			if gaps := slices.Sorted(slices.Values(total.gaps[kind])); len(gaps) > 0 {
 				fmt.Printf(" %s_ms=%d/%d/%d", name, gaps[len(gaps)/2].Milliseconds(), gaps[len(gaps)*99/100].Milliseconds(), gaps[len(gaps)-1].Milliseconds())
@@ -236,7 +240,11 @@ func TestDisturbancesMoveNoCall(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			test.runCalls(t, backboneOptions{seed: 30, popCount: 5, siteCount: 10}, 6, func(b *backbone) {
-				assert.Zero(b.t, b.countMovedFlows(10*time.Second))
+				counts := b.countMovedFlows(10 * time.Second)
+				assert.Zero(b.t, counts.moved)
+				if test.host != stallingHost {
+					assert.Zero(b.t, counts.hedged)
+				}
 			})
 		})
 	}

@@ -36,7 +36,7 @@ type Route struct {
 // Candidate is a segment list with its target.
 type Candidate struct {
 	Segments wire.SegmentList
-	Target   *Target
+	Target   *RouteTarget
 	state    State
 }
 
@@ -152,20 +152,4 @@ func (t *Tracker) evaluateHops(list wire.SegmentList) Candidate {
 		}
 	}
 	return Candidate{Segments: list, state: state}
-}
-
-func (t *Tracker) getRouteTarget(now time.Duration, epoch wire.Epoch, pops wire.SegmentList) *Target {
-	if target := t.routes[pops]; target != nil {
-		if target.State() == Working || target.epoch == epoch || getAge(&target.neededAt, now) <= probeRetention {
-			return target
-		}
-		// Its probes stopped when an epoch dropped it, so the epoch that brings it back knows better.
-		t.removeTarget(target)
-	}
-	target := t.addTarget(now, &Target{pops: pops, siteKey: siteKey{egress: pops.Egress()}})
-	t.routes[pops] = target
-	if t.needsConfirmation(now, pops) {
-		t.lowerState(now, target, Unconfirmed)
-	}
-	return target
 }

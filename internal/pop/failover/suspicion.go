@@ -30,10 +30,22 @@ func (t *Tracker) suspectPoP(now time.Duration, pop wire.PoPID) {
 	t.unconfirmRoutes(now, pop)
 }
 
+// HandleUndrain makes each route with pop pass its own probe before it is used. pop may have just
+// restarted, and each of its neighbors replaces the lost session at a different time.
+// Of the calls for the revision and for the epoch of one undrain, only the first counts.
+func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if pop != t.self && now >= t.confirmUntil[pop] {
+		t.confirmUntil[pop] = now + suspicionDuration
+		t.unconfirmRoutes(now, pop)
+	}
+}
+
 func (t *Tracker) unconfirmRoutes(now time.Duration, pop wire.PoPID) {
 	for _, target := range t.routes {
 		if target.containsPoP(pop) && getAge(&target.expeditedAt, now) > busyDuration {
-			t.lowerState(now, target, Unconfirmed)
+			t.lowerRoute(now, target, Unconfirmed)
 		}
 	}
 }
@@ -55,10 +67,11 @@ func (t *Tracker) refuteSuspicions(now, sentAt time.Duration, pops wire.SegmentL
 			continue
 		}
 		t.suspicions[segment.PoP()] = suspicion{refuted.startedAt, true}
-		for target := range t.pending {
+		for _, target := range t.routes {
 			if target.State() == Unconfirmed && target.containsPoP(segment.PoP()) && !t.needsConfirmation(now, target.pops) {
-				t.setState(target, Recovering)
-				t.releaseTarget(now, target)
+				t.setRouteState(target, Recovering)
+				t.releaseRoute(now, target)
+				t.removeIfSettled(target)
 			}
 		}
 	}

@@ -1,0 +1,63 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// hedgeGenerationSize bounds a HedgeFilter to about 4 MiB. It remembers at least that many packets,
+// and 64 times as many from a busy sender, whose tags are consecutive.
+const hedgeGenerationSize = 1 << 16
+
+// HedgeTagger numbers the hedged packets of one goroutine. The zero value is ready.
+type HedgeTagger struct {
+	lastID uint64
+	buffer []byte
+}
+
+// TagPacket returns packet with a tag, valid until the next call. It keeps a tag that packet has.
+func (t *HedgeTagger) TagPacket(packet []byte) []byte {
+	if tag, _ := wire.CutHedgeTag(packet); tag != 0 {
+		return packet
+	}
+	if t.lastID == 0 {
+		t.lastID = rand.Uint64()
+	}
+	t.lastID++
+	t.buffer = append(wire.AppendHedgeTag(t.buffer[:0], t.lastID), packet...)
+	return t.buffer
+}
+
+// HedgeFilter passes the first copy of each packet for one site, whichever PoPs the copies have
+// crossed. It is safe for concurrent use, and the zero value is ready.
+type HedgeFilter struct {
+	mutex sync.Mutex
+	// These map a tag divided by 64 to a bitmap of the remainders seen.
+	current, previous map[uint64]uint64
+}
+
+// AcceptPacket returns data without its tag, if it has one.
+func (f *HedgeFilter) AcceptPacket(data []byte) ([]byte, drop.Reason) {
+	tag, packet := wire.CutHedgeTag(data)
+	if tag != 0 && !f.addTag(tag) {
+		return nil, drop.SecondCopy
+	}
+	return packet, drop.None
+}
+
+func (f *HedgeFilter) addTag(tag uint64) (isNew bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	word, bit := tag/64, uint64(1)<<(tag%64)
+	if (f.current[word]|f.previous[word])&bit != 0 {
+		return false
+	}
+	if f.current == nil || len(f.current) == hedgeGenerationSize {
+		f.current, f.previous = map[uint64]uint64{}, f.current
+	}
+	f.current[word] |= bit
+	return true
+}
