@@ -118,7 +118,7 @@ func isKnownToBeDown(snapshot *planner.Snapshot, index int) bool {
 }
 
 func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
-	progress := &vasterlinev1.DrainProgress{PendingPopCount: snapshot.CountPoPsWithoutDrain()}
+	progress := &vasterlinev1.DrainProgress{PendingPopCount: snapshot.DrainPendingPoPCount}
 	// An entry for an unreachable egress keeps its old routes, which carry nothing.
 	isBlocking := func(list wire.SegmentList) bool {
 		return usesDrained(list) && buildRouteDetail(snapshot, list).GetState() != vasterlinev1.LinkState_LINK_STATE_DOWN

@@ -7,11 +7,11 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// CountPoPsWithoutDrain returns how many running PoPs have yet to install the latest drain or undrain.
-func (s *Snapshot) CountPoPsWithoutDrain() (popCount uint32) {
+// countPoPsWithoutDrain returns how many running PoPs have yet to install drainVersion and its epoch.
+func (s *Snapshot) countPoPsWithoutDrain(drainVersion Version) (popCount uint32) {
 	for index, pop := range s.Topology.PoPs {
 		report := s.Reports[pop.ID]
-		isOutdated := s.HasPendingDrain || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || report.GetVersion().IsBefore(s.DrainVersion)
+		isOutdated := drainVersion != s.DrainVersion || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || report.GetVersion().IsBefore(s.DrainVersion)
 		if isOutdated && s.GetPoPState(index) != vasterlinev1.PopStatus_DOWN {
 			popCount++
 		}
@@ -27,7 +27,7 @@ func (l *leader) setDrainProgress(now time.Time, next *Snapshot) {
 		return
 	}
 	next.DrainEpoch, next.DrainInstalledAt = current.DrainEpoch, current.DrainInstalledAt
-	if current.CountPoPsWithoutDrain() > 0 {
+	if current.DrainPendingPoPCount > 0 {
 		next.DrainInstalledAt = time.Time{}
 	} else if next.DrainInstalledAt.IsZero() {
 		next.DrainInstalledAt = now

@@ -120,7 +120,7 @@ func (p *Planner) GetSnapshot() *Snapshot {
 	}
 	snapshot := *p.snapshot
 	snapshot.Version, snapshot.Reports = p.version, maps.Clone(p.reports)
-	snapshot.HasPendingDrain = p.config.DrainVersion != snapshot.DrainVersion
+	snapshot.DrainPendingPoPCount = snapshot.countPoPsWithoutDrain(p.config.DrainVersion)
 	if p.config == snapshot.Config {
 		snapshot.PlannedVersion = p.version
 	}

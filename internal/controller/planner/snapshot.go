@@ -33,8 +33,8 @@ type Snapshot struct {
 	// SettledVersion is the newest version that the PoPs have had time to install and report.
 	SettledVersion Version
 	Reports        map[wire.PoPID]ReceivedReport
-	// HasPendingDrain is set when Version has a drain or undrain that Config lacks.
-	HasPendingDrain bool
+	// DrainPendingPoPCount counts the running PoPs that have yet to install the latest drain or undrain.
+	DrainPendingPoPCount uint32
 }
 
 // GetPoPState returns the state of the PoP at index.
