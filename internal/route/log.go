@@ -2,7 +2,6 @@ package route
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -70,18 +70,31 @@ func (l *Log) Append(tables map[wire.PoPID]*Table) error {
 			return fmt.Errorf("rotate epoch log: %w", err)
 		}
 	}
-	var records bytes.Buffer
-	for _, pop := range slices.Sorted(maps.Keys(tables)) {
-		if _, err := protodelim.MarshalTo(&records, Diff(l.previous[pop], tables[pop])); err != nil {
-			return fmt.Errorf("encode epoch: %w", err)
-		}
+	records, err := l.encodeRecords(tables)
+	if err != nil {
+		return fmt.Errorf("encode epoch: %w", err)
 	}
-	if _, err := l.file.WriteAt(records.Bytes(), l.size); err != nil {
+	if _, err := l.file.WriteAt(records, l.size); err != nil {
 		return errors.Join(fmt.Errorf("append to epoch log: %w", err), l.file.Truncate(l.size))
 	}
-	l.size += int64(records.Len())
+	l.size += int64(len(records))
 	l.previous = tables
 	return nil
+}
+
+// encodeRecords works in parallel, because the repair of an outage waits for it.
+func (l *Log) encodeRecords(tables map[wire.PoPID]*Table) ([]byte, error) {
+	records := make([][]byte, len(tables))
+	var encoders errgroup.Group
+	for index, pop := range slices.Sorted(maps.Keys(tables)) {
+		encoders.Go(func() error {
+			data, err := proto.Marshal(Diff(l.previous[pop], tables[pop]))
+			records[index] = protowire.AppendBytes(nil, data)
+			return err
+		})
+	}
+	err := encoders.Wait()
+	return slices.Concat(records...), err
 }
 
 // Close closes the file.

@@ -41,8 +41,8 @@ type portState struct {
 
 type peerState struct {
 	bootID uint32
-	// recoveredAt is when a path to the peer last came up.
-	recoveredAt time.Time
+	// These are when a path to the peer last came up and went down.
+	recoveredAt, failedAt time.Time
 	// hasNewSamples is set until the delay filters have seen the samples of the latest report.
 	hasNewSamples bool
 	// Unless isListed in the sender's report, the paths have the receiverStates of the receiver's.

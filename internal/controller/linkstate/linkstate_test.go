@@ -272,3 +272,21 @@ func TestQueueOfABusySlowPortIsNotDelay(t *testing.T) {
 		assert.InDelta(t, expectedMicros, f.runReports(10*time.Second).Path(1, 0, 0).DelayMicros, 500)
 	}
 }
+
+func TestMissedProbeCountsAsDownOnlyDuringAWideFailure(t *testing.T) {
+	f := newFixture(t, solvertest.NewChain(4, 1e8, 1e9))
+	getSuspectState := func(duration time.Duration) solver.PathState {
+		f.runReports(duration)
+		report, now := f.BuildReport(0, f.elapsed), startTime.Add(f.elapsed)
+		report.Paths.States[0] = controlv1.PathState_PATH_STATE_SUSPECT
+		_, err := f.Update(report, now)
+		require.NoError(t, err)
+		return f.BuildTopology(now).Path(0, 1, 0).State
+	}
+	assert.Equal(t, solver.PathUp, getSuspectState(time.Second))
+	f.Topology.Path(0, 2, 3).State = solver.PathDown
+	assert.Equal(t, solver.PathUp, getSuspectState(time.Second))
+	solvertest.SetProviderState(f.Topology, 3, solver.PathDown)
+	assert.Equal(t, solver.PathDown, getSuspectState(time.Second))
+	assert.Equal(t, solver.PathUp, getSuspectState(ReportTimeout))
+}

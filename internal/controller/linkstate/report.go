@@ -56,6 +56,8 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		for provider, state := range status.states {
 			if state == solver.PathUp && peer.status.states[provider] != state && !isFirstReport {
 				peer.recoveredAt = receivedAt
+			} else if state == solver.PathDown && peer.status.states[provider] != state {
+				peer.failedAt = receivedAt
 			}
 		}
 		hasChanged = hasChanged || peer.status != status

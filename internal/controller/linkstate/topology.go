@@ -46,7 +46,22 @@ func lowerCapacity(capacityBps *float64, measuredBps uint64) {
 	}
 }
 
+// hasWideFailure reports whether many pairs of PoPs have just lost a path, as to a cable cut. A missed
+// probe is then far more likely part of it than a lost datagram, and its verdict would take up to 2 s more.
+func (d *Database) hasWideFailure(now time.Time) bool {
+	pairCount, start := 0, now.Add(-ReportTimeout)
+	for _, pop := range d.pops {
+		for to := range pop.peers {
+			if pop.peers[to].failedAt.After(start) {
+				pairCount++
+			}
+		}
+	}
+	return pairCount > len(d.pops)
+}
+
 func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
+	hasWideFailure := d.hasWideFailure(now)
 	for from, pop := range d.pops {
 		for to := range pop.peers {
 			status, hasRecovered := &pop.peers[to].status, now.Sub(pop.peers[to].recoveredAt) < recoveryTime
@@ -55,6 +70,9 @@ func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 				if hasPorts := path.CapacityBps > 0 && topology.PoPs[to].Ports[provider].InboundBps > 0; hasPorts {
 					path.State, path.HasRecovered = status.states[provider], hasRecovered
 					path.Suspect = pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless
+					if path.Suspect && hasWideFailure {
+						path.State = solver.PathDown
+					}
 					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
 				}
 			}

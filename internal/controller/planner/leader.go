@@ -15,8 +15,8 @@ import (
 const (
 	// solveInterval is how often changes of delay and demand are considered.
 	solveInterval = 500 * time.Millisecond
-	// An urgent change is solved after coalescingDelay, but not within minSolveInterval of the last
-	// solve. Reports of one provider outage arrive over about 200 ms, and so cost two epochs.
+	// An urgent change is solved coalescingDelay after it arrived, but not within minSolveInterval of the
+	// last solve. Reports of one provider outage arrive over about 200 ms, and so cost two epochs.
 	coalescingDelay  = 80 * time.Millisecond
 	minSolveInterval = 200 * time.Millisecond
 	// warmUpTimeout bounds a new leader's wait for PoPs that are running but do not report.
@@ -86,14 +86,14 @@ func (p *Planner) Run(ctx context.Context, generation uint8, term uint32, publis
 		case <-p.wakeup:
 		case <-timer.C:
 		}
-		isUrgent := l.readInput()
+		urgentAt := l.readInput()
 		now := time.Now()
 		// After a pause of this process every report is old, which says nothing about the PoPs.
 		if isWarm && now.Sub(deadline) > linkstate.ReportTimeout/2 {
 			deadline, isWarm = now.Add(warmUpTimeout), false
 		}
-		if isUrgent && (isWarm || l.database.IsComplete(now)) {
-			deadline = now.Add(min(deadline.Sub(now), max(coalescingDelay, minSolveInterval-now.Sub(solvedAt))))
+		if !urgentAt.IsZero() && (isWarm || l.database.IsComplete(now)) {
+			deadline = now.Add(min(deadline.Sub(now), max(coalescingDelay-now.Sub(urgentAt), minSolveInterval-now.Sub(solvedAt))))
 		}
 		if !now.Before(deadline) {
 			l.solve(now)
@@ -103,8 +103,9 @@ func (p *Planner) Run(ctx context.Context, generation uint8, term uint32, publis
 	}
 }
 
-// readInput consumes what arrived since the last call, and reports whether any of it is urgent.
-func (l *leader) readInput() (isUrgent bool) {
+// readInput consumes what arrived since the last call, and returns when the first urgent part did,
+// or the zero time. What arrived during a solve has waited already.
+func (l *leader) readInput() (urgentAt time.Time) {
 	l.mutex.Lock()
 	config := l.config
 	l.appliedVersion = l.version
@@ -124,12 +125,14 @@ func (l *leader) readInput() (isUrgent bool) {
 
 	if config != l.appliedConfig {
 		l.database.Configure(config.Providers, config.PoPs)
-		l.appliedConfig, l.classes, isUrgent = config, config.buildSolverClasses(), true
+		l.appliedConfig, l.classes, urgentAt = config, config.buildSolverClasses(), time.Now()
 	}
 	for _, report := range reports {
-		isUrgent = l.applyReport(report) || isUrgent
+		if l.applyReport(report) && (urgentAt.IsZero() || report.ReceivedAt.Before(urgentAt)) {
+			urgentAt = report.ReceivedAt
+		}
 	}
-	return isUrgent
+	return urgentAt
 }
 
 func (l *leader) applyReport(report ReceivedReport) (isUrgent bool) {
