@@ -32,6 +32,20 @@ only within one read of 16 messages, which was slower than they arrived, and voi
 The workload changed between the first runs and the table. At first voice was 12,000 sparse one-way flows,
 in which nearly every packet causes an acknowledgement. It is now two-way calls at 50 packets a second.
 
+## 100 ms was too short
+
+At 120 PoPs, elections and the return of the controller lost 4 to 7,287 voice packets in half of the runs. The suspects were
+the new leader's first epoch and the disk. A run that logged each node's drops and stalls every second showed neither. Two
+seconds after a partition had healed, nine PoPs stalled for up to 157 ms, and two of them dropped 530 datagrams as
+`receive_overflow`, from buffers that hold ten times as many. Change 2 had taken one stall for an overload: it counted the time in
+which the worker was not running. It also dropped acknowledgements, which turns a stall into a false alarm.
+
+A backlog must now last a second. Once it has, the next one within a second is dropped at once, or the delay
+under a real overload would swing between 20 and 500 ms.
+
+The same run showed 2.5 more cores in use for four seconds after two replicas had restarted with empty disks. They knew no PoP
+yet and rejected each, so all 120 repeated their TLS handshakes twice a second. A replica now holds such a connection for 10 s.
+
 ## What remains
 
 When voice and probes alone exceed a core, paths still go down. A step from idle to 3 million packets a

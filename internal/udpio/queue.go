@@ -3,10 +3,10 @@ package udpio
 import "time"
 
 // An expedited socket whose delay has exceeded maxExpeditedDelay for standingQueueDuration is
-// overloaded, and not just catching up after a pause.
+// overloaded. A shorter backlog follows a stall or a surge, and a late packet is better than a lost one.
 const (
 	maxExpeditedDelay     = 20 * time.Millisecond
-	standingQueueDuration = 100 * time.Millisecond
+	standingQueueDuration = time.Second
 )
 
 // queueState is what a Conn knows of the kernel's queue of one socket.
@@ -21,6 +21,8 @@ type queueState struct {
 	meanSize int
 	// delayedSince is zero while messages wait less than maxExpeditedDelay.
 	delayedSince time.Time
+	// Until overloadEnd, a new backlog is part of the last overload.
+	overloadEnd time.Time
 }
 
 // isStale reports whether to drop a read whose newest message has age, as CoDel would. Behind a
@@ -34,5 +36,9 @@ func (q *queueState) isStale(now time.Time, age time.Duration, isEmpty bool) boo
 	case q.delayedSince.IsZero():
 		q.delayedSince = now
 	}
-	return now.Sub(q.delayedSince) > standingQueueDuration
+	if now.Sub(q.delayedSince) <= standingQueueDuration && now.After(q.overloadEnd) {
+		return false
+	}
+	q.overloadEnd = now.Add(standingQueueDuration)
+	return true
 }
