@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -21,8 +22,11 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// maxPoPMessageBytes is over 100 times the size of a route table with 120 PoPs and 4 classes.
-const maxPoPMessageBytes = 8 << 20
+const (
+	// maxPoPMessageBytes is over 100 times the size of a route table with 120 PoPs and 4 classes.
+	maxPoPMessageBytes = 8 << 20
+	enrollmentTimeout  = 10 * time.Second
+)
 
 var (
 	errNotEnrolled = errors.New("this node is not a PoP in the replica's configuration: it was revoked, or the replica is catching up")
@@ -63,7 +67,7 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 	defer cancel(nil)
 	nodeID := transport.GetPeer(conn).NodeID
 	s := &session{
-		Publisher: p, conn: conn, nodeID: nodeID, pop: p.options.FindPoP(nodeID), cancel: cancel,
+		Publisher: p, conn: conn, nodeID: nodeID, pop: p.waitForPoP(ctx, nodeID), cancel: cancel,
 		wake: make(chan struct{}, 1), traceCommands: make(chan *controlv1.TraceCommand), certificate: transport.GetPeerCertificate(conn),
 	}
 	if s.pop == 0 {
@@ -73,6 +77,24 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 	defer p.registerSession(s)()
 	cause := transport.RunSession(ctx, conn, s.receiveMessages, s.sendUpdates)
 	p.options.Logger.Debug("PoP disconnected", "pop_id", s.pop, "cause", cause)
+}
+
+// waitForPoP returns 0 if nodeID is no PoP within enrollmentTimeout. A replica with an empty disk knows
+// none yet, and rejecting them at once would make every PoP repeat its handshake twice a second.
+func (p *Publisher) waitForPoP(ctx context.Context, nodeID uint64) wire.PoPID {
+	ctx, cancel := context.WithTimeout(ctx, enrollmentTimeout)
+	defer cancel()
+	for {
+		changed := p.options.Config.Changed()
+		if pop := p.options.FindPoP(nodeID); pop != 0 {
+			return pop
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0
+		}
+	}
 }
 
 func (p *Publisher) registerSession(s *session) (unregister func()) {
