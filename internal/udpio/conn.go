@@ -100,20 +100,22 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
+	now := c.poller.PollTime
 	clockStep := time.Duration(now.UnixNano()-c.lastWakeTime.UnixNano()) - now.Sub(c.lastWakeTime)
 	c.hasClockStepped = clockStep.Abs() > minClockStep || c.hasClockStepped && c.hasBacklog
 	c.lastWakeTime, c.hasBacklog, c.needsBuffers = now, false, false
-	ordinaryQueues := c.queues[len(c.sockets)-len(c.group.addresses):]
-	c.pendingStorage, c.spareStorage = retainPending(c.spareStorage[:0], ordinaryQueues), c.pendingStorage
+	firstOrdinaryIndex := len(c.sockets) - len(c.group.addresses)
+	c.pendingStorage, c.spareStorage = retainPending(c.spareStorage[:0], c.queues), c.pendingStorage
 	c.reader.Reset()
 	c.messages, c.mailboxStorage = c.mailbox.takeMessages(c.messages[:0], c.mailboxStorage)
 	// Expedited sockets go first. A few buffers are reserved, so that a flood cannot starve the others.
-	expeditedCount, _ := slices.BinarySearch(readyIndexes, len(c.sockets)-len(c.group.addresses))
+	expeditedCount, _ := slices.BinarySearch(readyIndexes, firstOrdinaryIndex)
 	if err := cmp.Or(c.readSockets(readyIndexes[:expeditedCount], len(c.group.addresses)), c.readSockets(readyIndexes[expeditedCount:], 0)); err != nil {
 		return nil, err
 	}
-	c.messages, c.hasPending = mergePending(c.messages, ordinaryQueues)
+	c.messages = mergePending(c.messages, c.queues[:firstOrdinaryIndex], now)
+	c.messages = mergePending(c.messages, c.queues[firstOrdinaryIndex:], now)
+	c.hasPending = slices.ContainsFunc(c.queues, func(queue queueState) bool { return queue.mergedCount < len(queue.pending) })
 	// Ages that left out the time spent reading would lengthen every path into a busy node.
 	batchSize, readEndTime := 0, time.Now()
 	for index := range c.messages {
@@ -153,14 +155,11 @@ func (c *socketConn) readSocket(socketIndex, bufferCount int) error {
 	if cache := c.group.sourceCaches[addressIndex]; cache != nil {
 		cache.recordMessages(received)
 	}
-	totalSize, destination := 0, &queue.pending
-	if queue.isExpedited {
-		destination = &c.messages
-	}
+	totalSize := 0
 	for index := range received {
 		message := &received[index]
 		totalSize += len(message.Data)
-		c.dispatchMessage(destination, Message{
+		c.dispatchMessage(&queue.pending, Message{
 			Data: message.Data, SegmentSize: max(message.SegmentSize, 1), Remote: message.Remote,
 			AddressIndex: addressIndex, HasBacklog: queue.hasBacklog, receiveTime: message.ReceiveTime,
 		})

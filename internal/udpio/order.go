@@ -1,25 +1,33 @@
 package udpio
 
-// A sender that changes provider changes socket. In an overloaded node the queues of the sockets
-// differ by hundreds of milliseconds, so its new packets would overtake its old ones. Messages that
-// are not expedited therefore leave a Conn in the order in which the kernel received them.
+import "time"
 
-// mergePending appends the pending messages of queues to batch, oldest first. It stops where a
-// socket may hold an older message than the remaining ones, and reports whether any remain.
-func mergePending(batch []Message, queues []queueState) (_ []Message, hasRemainder bool) {
+// A sender that changes provider changes socket. In an overloaded node the queues of the sockets
+// differ by up to hundreds of milliseconds, so its new packets would overtake its old ones. Messages
+// of one priority therefore leave a Conn in the order in which the kernel received them.
+
+// maxReadDuration exceeds the time from a poll to the last read of its batch, unless the thread stalls.
+const maxReadDuration = time.Millisecond
+
+// mergePending appends the pending messages of queues to batch, oldest first. It stops where a socket
+// may hold an older message than the remaining ones: behind a backlog, or from a stall after pollTime.
+func mergePending(batch []Message, queues []queueState, pollTime time.Time) []Message {
+	maxReceiveTime := pollTime.Add(maxReadDuration).UnixNano()
 	for {
 		var oldest *queueState
-		isBlocked := false
 		for index := range queues {
 			switch queue := &queues[index]; {
 			case queue.mergedCount == len(queue.pending):
-				isBlocked = isBlocked || queue.hasBacklog
+				if queue.hasBacklog {
+					return batch
+				}
 			case oldest == nil || queue.pending[queue.mergedCount].receiveTime < oldest.pending[oldest.mergedCount].receiveTime:
 				oldest = queue
 			}
 		}
-		if oldest == nil || isBlocked {
-			return batch, oldest != nil
+		// A retained message precedes the poll even if the wall clock has since stepped back.
+		if oldest == nil || oldest.mergedCount >= oldest.retainedCount && oldest.pending[oldest.mergedCount].receiveTime > maxReceiveTime {
+			return batch
 		}
 		batch = append(batch, oldest.pending[oldest.mergedCount])
 		oldest.mergedCount++
@@ -31,7 +39,7 @@ func retainPending(storage []byte, queues []queueState) []byte {
 	for index := range queues {
 		queue := &queues[index]
 		queue.pending, queue.mergedCount = append(queue.pending[:0], queue.pending[queue.mergedCount:]...), 0
-		queue.hasBacklog = false
+		queue.retainedCount, queue.hasBacklog = len(queue.pending), false
 		for index := range queue.pending {
 			storage = queue.pending[index].moveData(storage)
 		}

@@ -14,9 +14,10 @@ type queueState struct {
 	isExpedited bool
 	// hasBacklog means that the socket may have more messages than the last Receive read.
 	hasBacklog bool
-	// pending has been read from a socket that is not expedited. Receive has returned the first mergedCount.
-	pending     []Message
-	mergedCount int
+	// pending has been read from the socket, the first retainedCount by an earlier Receive. The last
+	// Receive has returned the first mergedCount.
+	pending                    []Message
+	retainedCount, mergedCount int
 	// meanSize is that of the messages of the last read.
 	meanSize int
 	// delayedSince is zero while messages wait less than maxExpeditedDelay.

@@ -28,6 +28,8 @@ const detachAfterWaitCount = 32
 type Poller struct {
 	// Handoff must be told of each batch that the caller reads.
 	netpoll.Handoff
+	// PollTime precedes the check of the sockets whose result the last Wait returned.
+	PollTime time.Time
 
 	inner     descriptor // epoll set of the sockets
 	outer     *os.File   // epoll set of inner and timer
@@ -157,7 +159,7 @@ func (p *Poller) Close() error {
 func (p *Poller) isDetached() bool { return p.busyWaitCount == detachAfterWaitCount }
 
 func (p *Poller) poll() error {
-	p.readyIndexes = p.readyIndexes[:0]
+	p.readyIndexes, p.PollTime = p.readyIndexes[:0], time.Now()
 	if p.isDetached() {
 		err := PollDescriptors(p.pollSet)
 		for index, entry := range p.pollSet {
