@@ -61,10 +61,10 @@ type Node struct {
 	// clockOrigin is random, so that nothing can come to rely on synchronized clocks.
 	clockOrigin time.Duration
 
-	workers    []*Worker
-	timers     timerQueue
-	sessions   sessionTable
-	handshaker *handshaker
+	workers     []*Worker
+	timerQueues []*timerQueue
+	sessions    sessionTable
+	handshaker  *handshaker
 	// polledPortVersion is the link.Monitor.PortVersion for which all links have been polled.
 	polledPortVersion atomic.Uint64
 	createdPeerCount  atomic.Uint32
@@ -94,7 +94,11 @@ func NewNode(options Options) *Node {
 		sessions:    newSessionTable(),
 		peers:       map[session.PublicKey]*Peer{},
 	}
-	node.timers.wakeAt.Store(int64(link.Never))
+	for _, conn := range options.Conns {
+		queue := &timerQueue{conn: conn}
+		queue.wakeAt.Store(int64(link.Never))
+		node.timerQueues = append(node.timerQueues, queue)
+	}
 	node.handshaker = newHandshaker(node)
 	return node
 }
@@ -141,6 +145,7 @@ func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer 
 		link:         link.New(&n.Monitor, n.drawDuration(time.Minute)),
 		lastHeardAt:  n.Now(),
 	}
+	peer.timer.queue = n.timerQueues[int(peer.steeringByte)%len(n.timerQueues)]
 	// The other end may remember the sequence numbers of an earlier Peer with this key.
 	peer.nextCopySequence.Store(uint64(n.Now() / time.Microsecond))
 	return peer

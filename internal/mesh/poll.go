@@ -29,13 +29,11 @@ type pollResult struct {
 
 func (w *Worker) pollDuePeers() {
 	node := w.node
-	node.Monitor.RecordLateness(w.now, w.now-time.Duration(node.timers.wakeAt.Load()))
-	if w.index == 0 {
-		w.duePeers = node.timers.appendDuePeers(w.duePeers, w.now)
-		for len(node.handshaker.relayed) > 0 {
-			message := <-node.handshaker.relayed
-			w.backbone.RelayDatagram(message.peer, message.datagram)
-		}
+	node.Monitor.RecordLateness(w.now, w.now-time.Duration(w.timers.wakeAt.Load()))
+	w.duePeers = w.timers.appendDuePeers(w.duePeers, w.now)
+	for w.index == 0 && len(node.handshaker.relayed) > 0 {
+		message := <-node.handshaker.relayed
+		w.backbone.RelayDatagram(message.peer, message.datagram)
 	}
 	for _, peer := range w.duePeers {
 		w.pollPeer(peer)

@@ -7,25 +7,30 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/udpio"
 )
 
-// timer is a peer's entry in the timerQueue.
+// timer is a peer's entry in a timerQueue.
 type timer struct {
+	// queue never changes, so a path's probes stay in one lane, where a gap shows their loss.
+	queue *timerQueue
 	// deadline is 0 while the peer is not queued.
 	deadline  atomic.Int64
 	heapIndex int
 }
 
-// timerQueue orders peers by their next poll. The first worker serves it between batches, so all
-// timers of a node cost one wake-up per tick and no thread of their own.
+// timerQueue orders peers by their next poll. Each receiving worker serves one between batches, so
+// its timers cost at most one wake-up per tick and no thread of their own.
 type timerQueue struct {
+	// conn is that of the worker.
+	conn  udpio.Conn
 	mutex sync.Mutex
 	peers peerHeap
-	// wakeAt is when the first worker intends to serve the queue next.
+	// wakeAt is when the worker intends to serve the queue next.
 	wakeAt atomic.Int64
 }
 
-// schedule makes peer due by deadline, and reports whether the first worker would oversleep it.
+// schedule makes peer due by deadline, and reports whether the worker would oversleep it.
 func (q *timerQueue) schedule(peer *Peer, deadline time.Duration) (needsWake bool) {
 	if deadline == link.Never {
 		return false
@@ -63,7 +68,7 @@ func (q *timerQueue) appendDuePeers(peers []*Peer, now time.Duration) []*Peer {
 	return peers
 }
 
-// planWake returns when the first worker must wake, at the latest at limit.
+// planWake returns when the worker must wake, at the latest at limit.
 func (q *timerQueue) planWake(limit time.Duration) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -76,8 +81,8 @@ func (q *timerQueue) planWake(limit time.Duration) time.Duration {
 
 // pollSoon is for goroutines other than workers.
 func (n *Node) pollSoon(peer *Peer) {
-	if n.timers.schedule(peer, n.Now()) {
-		n.options.Conns[0].Wake()
+	if queue := peer.timer.queue; queue.schedule(peer, n.Now()) {
+		queue.conn.Wake()
 	}
 }
 

@@ -53,7 +53,9 @@ type Worker struct {
 	handler Handler
 	// backbone is nil in an edge.
 	backbone BackboneHandler
-	now      time.Duration
+	// timers is nil in a worker that only sends.
+	timers *timerQueue
+	now    time.Duration
 	// The worker has read all that arrived until readAt. batchStartedAt is the first now of its last batch.
 	readAt, batchStartedAt time.Duration
 
@@ -78,6 +80,9 @@ type Worker struct {
 func (n *Node) AddWorker(handler Handler) *Worker {
 	index := len(n.workers)
 	worker := &Worker{node: n, index: index, conn: n.options.Conns[index%len(n.options.Conns)], handler: handler}
+	if index < len(n.timerQueues) {
+		worker.timers = n.timerQueues[index]
+	}
 	worker.backbone, _ = handler.(BackboneHandler)
 	worker.trains.initialize(worker.backbone != nil)
 	worker.relayedTrain.pool = &worker.trains.pool
@@ -114,7 +119,7 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 		}
 	}
 	// A worker that is late for its timers may have stalled between the reads of two sockets.
-	w.readAt = min(max(time.Duration(w.node.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
+	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
 	w.batchStartedAt = w.now
 	hold := min(backlog, maxTrainHold)
 	if w.runner != nil { // Its trains are long already.
@@ -126,9 +131,7 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 	w.pollDuePeers()
 	wakeAt := min(w.handler.FinishBatch(), w.now+maxSleep)
 	w.sendTrains(w.trains.countDueTrains(w.now - hold))
-	if w.index == 0 {
-		wakeAt = w.node.timers.planWake(wakeAt)
-	}
+	wakeAt = w.timers.planWake(wakeAt)
 	if len(w.trains.others) > 0 {
 		return w.now
 	}
@@ -145,7 +148,7 @@ func (w *Worker) schedulePoll(peer *Peer, deadline time.Duration) {
 }
 
 func (w *Worker) startTimer(peer *Peer, deadline time.Duration) {
-	if w.node.timers.schedule(peer, deadline) && w.index != 0 {
-		w.node.options.Conns[0].Wake()
+	if queue := peer.timer.queue; queue.schedule(peer, deadline) && queue != w.timers {
+		queue.conn.Wake()
 	}
 }
