@@ -108,9 +108,8 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	c.pendingStorage, c.spareStorage = retainPending(c.spareStorage[:0], c.queues), c.pendingStorage
 	c.reader.Reset()
 	c.messages, c.mailboxStorage = c.mailbox.takeMessages(c.messages[:0], c.mailboxStorage)
-	// Expedited sockets go first. A few buffers are reserved, so that a flood cannot starve the others.
 	expeditedCount, _ := slices.BinarySearch(readyIndexes, firstOrdinaryIndex)
-	if err := cmp.Or(c.readSockets(readyIndexes[:expeditedCount], len(c.group.addresses)), c.readSockets(readyIndexes[expeditedCount:], 0)); err != nil {
+	if err := c.readByPriority(readyIndexes[:expeditedCount], readyIndexes[expeditedCount:]); err != nil {
 		return nil, err
 	}
 	c.messages = mergePending(c.messages, c.queues[:firstOrdinaryIndex], now)
@@ -125,6 +124,17 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	}
 	c.poller.RecordBatch(len(c.messages), batchSize)
 	return c.messages, nil
+}
+
+// readByPriority leaves only one buffer per address to ordinary messages while expedited ones have a
+// backlog. It reserves those, so that a flood cannot starve them.
+func (c *socketConn) readByPriority(expeditedIndexes, ordinaryIndexes []int) error {
+	reservedCount, unusedCount := len(c.group.addresses), 0
+	err := c.readSockets(expeditedIndexes, reservedCount)
+	if c.hasBacklog {
+		unusedCount = c.reader.FreeCount() - reservedCount
+	}
+	return cmp.Or(err, c.readSockets(ordinaryIndexes, unusedCount))
 }
 
 // readSockets gives each socket an equal share of the free buffers.
