@@ -236,6 +236,8 @@ func (a *association) updateReceivePath(h header, now time.Time) {
 	if a.received-h.sequence >= reorderWindow {
 		if h.sequence != a.received+1 && a.receivePath != noPath {
 			a.lossyPath, a.receivePath = a.receivePath, noPath
+		} else if h.pathIndex != a.receivePath { // The sender's copies hide whether the requested path works.
+			a.receivePath = noPath
 		}
 		a.received = h.sequence
 	}

@@ -21,11 +21,12 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 		ProviderCount: d.declared.ProviderCount,
 		Paths:         slices.Clone(d.declared.Paths),
 	}
+	hasWideFailure := d.hasWideFailure(now)
 	for index, state := range d.pops {
 		pop := &topology.PoPs[index]
 		pop.Headless = !state.isReporting(now)
 		// Peers with idle paths take a second longer to notice a dead PoP than the first one.
-		pop.Suspect = state.lostAt.After(state.reportedAt) && now.Sub(state.lostAt) < ReportTimeout
+		pop.Suspect = state.lostAt.After(state.reportedAt) && now.Sub(state.lostAt) < ReportTimeout && !hasWideFailure
 		for provider, port := range state.ports {
 			lowerCapacity(&pop.Ports[provider].OutboundBps, port.measuredOutboundBps)
 			lowerCapacity(&pop.Ports[provider].InboundBps, port.measuredInboundBps)
@@ -34,6 +35,9 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 	d.fitClocks(now)
 	d.filterDelays()
 	d.setReportedStates(topology, now)
+	if hasWideFailure {
+		d.anticipateVerdicts(topology, now)
+	}
 	d.inferHeadlessStates(topology)
 	d.applyPortFailures(topology, now)
 	d.setDelays(topology)
@@ -46,8 +50,7 @@ func lowerCapacity(capacityBps *float64, measuredBps uint64) {
 	}
 }
 
-// hasWideFailure reports whether many pairs of PoPs have just lost a path, as to a cable cut. A missed
-// probe is then far more likely part of it than a lost datagram, and its verdict would take up to 2 s more.
+// hasWideFailure reports whether many pairs of PoPs have just lost a path, as to a cable cut.
 func (d *Database) hasWideFailure(now time.Time) bool {
 	pairCount, start := 0, now.Add(-ReportTimeout)
 	for _, pop := range d.pops {
@@ -61,7 +64,6 @@ func (d *Database) hasWideFailure(now time.Time) bool {
 }
 
 func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
-	hasWideFailure := d.hasWideFailure(now)
 	for from, pop := range d.pops {
 		for to := range pop.peers {
 			status, hasRecovered := &pop.peers[to].status, now.Sub(pop.peers[to].recoveredAt) < recoveryTime
@@ -70,10 +72,25 @@ func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 				if hasPorts := path.CapacityBps > 0 && topology.PoPs[to].Ports[provider].InboundBps > 0; hasPorts {
 					path.State, path.HasRecovered = status.states[provider], hasRecovered
 					path.Suspect = pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless
-					if path.Suspect && hasWideFailure {
-						path.State = solver.PathDown
-					}
 					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
+				}
+			}
+		}
+	}
+}
+
+// anticipateVerdicts applies during a wide failure. A missed probe is then far more likely part of it
+// than a lost datagram, and a single dead path that still looks up attracts the routes of all the others.
+func (d *Database) anticipateVerdicts(topology *solver.Topology, now time.Time) {
+	for from, pop := range d.pops {
+		for to := range pop.peers {
+			hasFailed := now.Sub(pop.peers[to].failedAt) < ReportTimeout
+			for provider := range topology.ProviderCount {
+				path, reverse := topology.Path(from, to, provider), topology.Path(to, from, provider)
+				if path.State == solver.PathDown {
+					reverse.Suspect = reverse.Suspect || hasFailed
+				} else if pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless {
+					path.State, reverse.State = solver.PathDown, solver.PathDown
 				}
 			}
 		}
