@@ -19,7 +19,7 @@ versions were not read. The UDP, TUN and session code was read as of `c554e0b`.
 | A canceled membership change needs no `ApplyConfChange` | `doc.go` requires the call, with node ID 0 | None in this version, where that call changes nothing | The call is made |
 | `EIO` from a GSO send means that the device lacks checksum offload | `udp_send_skb` returns it for an IPsec route | One such peer turns GSO off for the socket. No packet is lost. | Fixed: only that train falls back |
 | `ipi_addr` is the local address | ip(7): it is the header's destination, and `ipi_spec_dst` is local | After a broadcast datagram, replies to its sender fail until its next unicast one | Fixed |
-| The kernel keeps a flow on one TUN queue | `tun_flow_update` moves it to the queue where its reverse direction was last written, without draining the old one | With `tun.queues` above 1, a flow can be reordered at such a move. The default is 1. | Open; not reproduced |
+| The kernel keeps a flow on one TUN queue | `tun_flow_update` moves it to the queue where its reverse direction was last written, without draining the old one | With `tun.queues` above 1, a flow can be reordered at such a move, and every two-way flow ends up on the first queue. The default is 1. | Reproduced and fixed ([tun-offloads.md](tun-offloads.md#a-reply-moved-its-flow-to-another-queue)) |
 
 ## Confirmed
 

@@ -41,3 +41,18 @@ Three alternating 1 s runs, 200-byte packets, 16 flows, one core per node:
 | ID ignored with DF | 0.8, 0.8, 0.7 | 134,500, 160,200, 141,300 |
 
 The first edge is then the limit, at 1.9 to 2.6 µs per packet, with one `read` for each.
+
+## A reply moved its flow to another queue
+
+With several queues, Linux picks a flow's queue by a hash until a packet of the reverse direction is written. For the
+next 3 s it then uses the queue of that write. The edge writes everything to the first queue, so a flow changed queue,
+lane and PoP worker at its first reply, and all two-way flows shared one queue. The benchmark's UDP flows are one-way
+and never showed it. `TestReplyDoesNotMoveFlowToAnotherQueue` reproduces the move.
+
+| Option | |
+| --- | --- |
+| Write each packet to the queue of its flow | The kernel's hash has a secret key, so the edge would need a flow table |
+| A steering program (`TUNSETSTEERINGEBPF`) | Loading it needs `CAP_BPF` on most systems |
+| **Write through a detached queue** | `tun_get_user` skips the flow update for one. It costs a descriptor per queue. |
+
+Only the last was built. A device with one queue, the default, is unchanged.

@@ -81,24 +81,8 @@ func (d *Device) create(options Options) (err error) {
 }
 
 func openQueue(options Options, queueIndex int) (Queue, error) {
-	request, err := unix.NewIfreq(options.Name)
-	if err != nil || options.Name == "" {
-		return nil, fmt.Errorf("the name must have 1 to %d bytes", unix.IFNAMSIZ-1)
-	}
-	flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
-	if queueIndex == 0 {
-		flags |= unix.IFF_TUN_EXCL // or the queue would take a share of another process's packets
-	}
-	request.SetUint16(flags)
-	fd, err := unix.Open(clonePath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	fd, err := attachDescriptor(options.Name, queueIndex == 0)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", clonePath, err)
-	}
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		unix.Close(fd)
-		if errors.Is(err, unix.EBUSY) {
-			return nil, errors.New("a network interface with this name already exists")
-		}
 		return nil, err
 	}
 	var offloads int
@@ -107,7 +91,56 @@ func openQueue(options Options, queueIndex int) (Queue, error) {
 			offloads = candidate
 		}
 	}
-	return newDeviceQueue(os.NewFile(uintptr(fd), clonePath), offloads)
+	files := []*os.File{os.NewFile(uintptr(fd), clonePath)}
+	if options.QueueCount > 1 {
+		writeFile, err := openDetachedFile(options.Name)
+		if err != nil {
+			files[0].Close()
+			return nil, err
+		}
+		files = append(files, writeFile)
+	}
+	return newDeviceQueue(files, offloads)
+}
+
+// openDetachedFile returns a descriptor that can only write. A write to an attached one moves the
+// reverse flow to that queue, where it overtakes its packets in the previous one.
+func openDetachedFile(name string) (*os.File, error) {
+	fd, err := attachDescriptor(name, false)
+	if err != nil {
+		return nil, err
+	}
+	var request unix.Ifreq
+	request.SetUint16(unix.IFF_DETACH_QUEUE)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETQUEUE, &request); err != nil {
+		unix.Close(fd)
+		return nil, fmt.Errorf("detach queue: %w", err)
+	}
+	return os.NewFile(uintptr(fd), clonePath), nil
+}
+
+func attachDescriptor(name string, isFirst bool) (int, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil || name == "" {
+		return 0, fmt.Errorf("the name must have 1 to %d bytes", unix.IFNAMSIZ-1)
+	}
+	flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
+	if isFirst {
+		flags |= unix.IFF_TUN_EXCL // or the queue would take a share of another process's packets
+	}
+	request.SetUint16(flags)
+	fd, err := unix.Open(clonePath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", clonePath, err)
+	}
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		unix.Close(fd)
+		if errors.Is(err, unix.EBUSY) {
+			return 0, errors.New("a network interface with this name already exists")
+		}
+		return 0, err
+	}
+	return fd, nil
 }
 
 // Queues returns Options.QueueCount queues.

@@ -135,16 +135,20 @@ func TestKernelTCPCrossesDevice(t *testing.T) {
 	}
 }
 
-func TestKernelUDPCrossesDeviceWithoutAllocation(t *testing.T) {
-	device, namespacePath := openTestDevice(t, Options{})
-	queue := device.Queues()[0]
-	var socket *net.UDPConn
+func dialUDP(t *testing.T, namespacePath string) (socket *net.UDPConn) {
 	require.NoError(t, namespace.Run(namespacePath, func() (err error) {
 		socket, err = net.DialUDP("udp4", &net.UDPAddr{Port: 9}, net.UDPAddrFromAddrPort(netip.AddrPortFrom(remoteIPv4, 7)))
 		return err
 	}))
-	defer socket.Close()
+	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	return socket
+}
+
+func TestKernelUDPCrossesDeviceWithoutAllocation(t *testing.T) {
+	device, namespacePath := openTestDevice(t, Options{})
+	queue := device.Queues()[0]
+	socket := dialUDP(t, namespacePath)
 	stream, sizes, buffer := newTestStream(ippacket.ProtocolUDP, false, 9), []int{200, 200, 200, 50, 200, 0, 1472}, make([]byte, 2000)
 	var packets [][]byte
 	for _, size := range sizes {
@@ -166,6 +170,29 @@ func TestKernelUDPCrossesDeviceWithoutAllocation(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, len(replies) == 1 && bytes.HasSuffix(replies[0], buffer[:100]))
 	}))
+}
+
+func TestReplyDoesNotMoveFlowToAnotherQueue(t *testing.T) {
+	device, namespacePath := openTestDevice(t, Options{QueueCount: 2})
+	socket, queues := dialUDP(t, namespacePath), device.Queues()
+	findQueueOfFlow := func() int {
+		_, err := socket.Write(nil)
+		require.NoError(t, err)
+		for index, deadline := 0, time.Now().Add(time.Minute); ; index = 1 - index {
+			packets, _, err := queues[index].(BatchReader).ReadBatch(0, false)
+			require.NoError(t, err)
+			require.True(t, time.Now().Before(deadline), "no queue has the packet")
+			if len(packets) > 0 && packets[0][0]>>4 == 4 {
+				return index
+			}
+		}
+	}
+	expected := findQueueOfFlow()
+	queues[1-expected].WritePacket(newTestStream(ippacket.ProtocolUDP, false, 9).buildPacket(1, nil))
+	require.NoError(t, queues[1-expected].Flush())
+	_, err := socket.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.Equal(t, expected, findQueueOfFlow())
 }
 
 func TestRoutesAndAddressesAreReconciled(t *testing.T) {

@@ -17,10 +17,11 @@ const (
 	maxBatchSize    = 120 << 10
 )
 
-// deviceQueue is a Queue of a Device. Its descriptor is non-blocking, so it makes raw system calls.
+// deviceQueue is a Queue of a Device. Its descriptors are non-blocking, so it makes raw system calls.
 type deviceQueue struct {
-	*os.File
-	rawConn syscall.RawConn
+	// readConn is that of the first of files, and writeConn that of the last.
+	files               []*os.File
+	readConn, writeConn syscall.RawConn
 
 	readFrame []byte
 	batches   []packetBatch
@@ -39,12 +40,21 @@ type deviceQueue struct {
 	writeCallback func(fd uintptr)
 }
 
-func newDeviceQueue(file *os.File, offloads int) (queue *deviceQueue, err error) {
-	queue = &deviceQueue{File: file, readFrame: make([]byte, maxFrameSize+1)}
+func newDeviceQueue(files []*os.File, offloads int) (*deviceQueue, error) {
+	queue := &deviceQueue{files: files, readFrame: make([]byte, maxFrameSize+1)}
 	queue.readCallback, queue.writeCallback = queue.readFrames, queue.writePendingFrame
 	queue.coalescer = coalescer{mergesTCP: offloads != 0, mergesUDP: offloads&udpOffloads != 0, emitFrame: queue.emitFrame}
-	queue.rawConn, err = file.SyscallConn()
-	return queue, err
+	var readErr, writeErr error
+	queue.readConn, readErr = files[0].SyscallConn()
+	queue.writeConn, writeErr = files[len(files)-1].SyscallConn()
+	return queue, cmp.Or(readErr, writeErr)
+}
+
+func (q *deviceQueue) Close() (err error) {
+	for _, file := range q.files {
+		err = cmp.Or(err, file.Close())
+	}
+	return err
 }
 
 func (q *deviceQueue) ReadPackets() ([][]byte, error) {
@@ -58,7 +68,7 @@ func (q *deviceQueue) ReadBatch(bufferIndex int, mayWait bool) (packets [][]byte
 	}
 	q.batch, q.mayWait = &q.batches[bufferIndex], mayWait
 	q.batch.reset()
-	if q.rawConn.Read(q.readCallback) != nil {
+	if q.readConn.Read(q.readCallback) != nil {
 		return nil, false, os.ErrClosed
 	}
 	q.handoff.RecordBatch(len(q.batch.packets), len(q.batch.storage))
@@ -94,7 +104,7 @@ func (q *deviceQueue) Flush() (err error) {
 
 func (q *deviceQueue) emitFrame(frame []byte) {
 	q.writeFrame = frame
-	if q.rawConn.Control(q.writeCallback) != nil {
+	if q.writeConn.Control(q.writeCallback) != nil {
 		q.writeErr = os.ErrClosed
 	}
 }
