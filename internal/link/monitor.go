@@ -94,6 +94,11 @@ func (m *Monitor) confirmPort(now, sentAt time.Duration, provider wire.ProviderI
 // IsPortDown reports whether nothing that the node sends on provider arrives.
 func (m *Monitor) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
 
+// HasExpeditedTraffic reports whether the node has sent any within expeditedMemory.
+func (m *Monitor) HasExpeditedTraffic(now time.Duration) bool {
+	return now-m.expeditedAt.load() < expeditedMemory
+}
+
 // PortVersion changes when a port fails or recovers. Every link must then be polled.
 func (m *Monitor) PortVersion() uint64 { return m.portVersion.Load() }
 

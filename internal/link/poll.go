@@ -200,7 +200,7 @@ func (l *Link) planHeartbeat(now time.Duration, current *path, actions *Actions)
 		interval = pauseInterval
 	case !l.hasHeartbeat:
 		return
-	case now-l.monitor.expeditedAt.load() < expeditedMemory:
+	case l.monitor.HasExpeditedTraffic(now):
 		interval = heartbeatInterval
 	default:
 		interval = slowHeartbeatInterval

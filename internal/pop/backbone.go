@@ -10,12 +10,8 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-const (
-	// heartbeatPeerCount is the number of timeouts that link.Monitor needs to take a port down.
-	heartbeatPeerCount = 2
-	// settleDuration lets a PoP that has reached its first neighbor reach the distant ones too.
-	settleDuration = time.Second
-)
+// settleDuration lets a PoP that has reached its first neighbor reach the distant ones too.
+const settleDuration = time.Second
 
 // backboneStatus summarizes the links to all neighbors. It is immutable.
 type backboneStatus struct {
@@ -74,9 +70,9 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	}
 }
 
-// isIsolated reports whether all heartbeats have failed, the first sign of losing the backbone.
+// isIsolated reports whether the links to the nearest PoPs have failed, the first sign of losing the backbone.
 func (n *Node) isIsolated() bool {
-	return !slices.ContainsFunc(n.heartbeatPeers, func(peer *neighbor) bool { return peer.link.State != failover.Failed })
+	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.State != failover.Failed })
 }
 
 func (n *Node) refreshBackbone() {
@@ -85,11 +81,10 @@ func (n *Node) refreshBackbone() {
 	neighbors := slices.Collect(n.snapshot.Load().allNeighbors)
 	reachable := slices.DeleteFunc(slices.Clone(neighbors), func(candidate *neighbor) bool { return !candidate.isReachable })
 	slices.SortFunc(reachable, func(a, b *neighbor) int { return cmp.Compare(a.link.RoundTrip, b.link.RoundTrip) })
-	nearest := reachable[:min(heartbeatPeerCount, len(reachable))]
-	for _, candidate := range slices.Concat(n.heartbeatPeers, nearest) {
-		candidate.peer.SetHeartbeat(slices.Contains(nearest, candidate))
+	if nearest := reachable[:min(heartbeatPeerCount, len(reachable))]; !slices.Equal(nearest, n.heartbeats.nearest) {
+		n.heartbeats.nearest = nearest
+		n.selectHeartbeatPeers()
 	}
-	n.heartbeatPeers = nearest
 
 	now, status := n.mesh.Now(), &backboneStatus{}
 	for _, member := range reachable {

@@ -66,9 +66,9 @@ type Node struct {
 	routes      atomic.Pointer[route.Table]
 	sites       siteTable
 
-	backboneMutex  sync.Mutex
-	backbone       atomic.Pointer[backboneStatus]
-	heartbeatPeers []*neighbor
+	backboneMutex sync.Mutex
+	backbone      atomic.Pointer[backboneStatus]
+	heartbeats    heartbeats
 
 	hasStuckWorker atomic.Bool
 
@@ -128,6 +128,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	updates.Go(func() { n.updateAggregates(ctx) })
+	updates.Go(func() { n.rotateHeartbeats(ctx) })
 	updates.Go(func() { n.runWatchdog(ctx) })
 	updates.Go(func() {
 		n.routers.Run(ctx)

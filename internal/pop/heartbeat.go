@@ -1,0 +1,78 @@
+package pop
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
+)
+
+// The failure of a port shows one round trip to the heartbeat peers later. Those are the nearest PoPs,
+// but a remote PoP is much nearer to its own sites (journal/failure-detection.md).
+const (
+	// heartbeatPeerCount is the number of timeouts that link.Monitor needs to take a port down.
+	heartbeatPeerCount = 2
+	// minSiteGain is how much shorter a site's round trip must be to justify probes on a customer's link.
+	minSiteGain = 20 * time.Millisecond
+	// Sites take turns of siteHeartbeatDuration, which divides that cost among them.
+	siteHeartbeatDuration = 2 * time.Second
+)
+
+// heartbeats is guarded by Node.backboneMutex.
+type heartbeats struct {
+	// nearest holds the nearest reachable PoPs. peers has a site in place of each distant one.
+	nearest []*neighbor
+	peers   []*mesh.Peer
+	// waitingSites have yet to take their turn in this round.
+	waitingSites []*attachedSite
+}
+
+func (n *Node) rotateHeartbeats(ctx context.Context) {
+	for ctxtime.Sleep(ctx, siteHeartbeatDuration) == nil {
+		n.backboneMutex.Lock()
+		n.selectHeartbeatPeers()
+		n.backboneMutex.Unlock()
+	}
+}
+
+func (n *Node) selectHeartbeatPeers() {
+	var peers []*mesh.Peer
+	for _, near := range n.heartbeats.nearest {
+		if site := n.takeHeartbeatSite(near.link.RoundTrip - minSiteGain); site != nil && !slices.Contains(peers, site) {
+			peers = append(peers, site)
+		} else {
+			peers = append(peers, near.peer)
+		}
+	}
+	for _, peer := range slices.Concat(n.heartbeats.peers, peers) {
+		peer.SetHeartbeat(slices.Contains(peers, peer))
+	}
+	n.heartbeats.peers = peers
+}
+
+// takeHeartbeatSite returns the next edge within maxRoundTrip, or nil. Only calls need one.
+func (n *Node) takeHeartbeatSite(maxRoundTrip time.Duration) *mesh.Peer {
+	if maxRoundTrip <= 0 || !n.mesh.Monitor.HasExpeditedTraffic(n.mesh.Now()) {
+		return nil
+	}
+	isUnsuitable := func(path link.Measurement) bool {
+		return !n.mesh.Monitor.IsPortDown(path.Provider) && (path.Quality <= link.Lossy || path.RoundTrip > maxRoundTrip)
+	}
+	waiting := &n.heartbeats.waitingSites
+	for range 2 { // the rest of this round, and the next
+		for index, site := range *waiting {
+			if site.peer == nil || n.sites.find(site.id) != site {
+				continue
+			}
+			if paths, _ := site.peer.AppendMeasurements(nil); len(paths) > 0 && !slices.ContainsFunc(paths, isUnsuitable) {
+				*waiting = (*waiting)[index+1:]
+				return site.peer
+			}
+		}
+		*waiting = slices.Collect(n.sites.all)
+	}
+	return nil
+}
