@@ -37,7 +37,7 @@ func (l *Link) updateCheck(now time.Duration) time.Duration {
 	l.check.overdue, l.check.isUnanswered, l.check.isSilent = 0, false, false
 	for _, current := range l.paths {
 		next = min(next, l.expireExpectations(now, current))
-		l.checkSilence(current)
+		l.checkSilence(now, current)
 	}
 	if l.check.overdue != 0 {
 		if !wasRunning {
@@ -69,7 +69,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 	case isUrgent:
 		l.check.overdue.Add(current.provider)
 		l.monitor.reportOverdue(now, current.provider, l)
-	case state.lastProbeAt > current.confirmedAt+time.Microsecond:
+	case current.awaitsAnswer():
 		// The probe for an earlier expectation is still under way.
 	case now-l.lastTrafficAt > time.Second:
 		state.needsProbe = true
@@ -85,11 +85,11 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 
 // checkSilence probes a backbone path once when the peer's scheduled probe on it is overdue. Most
 // failures affect both directions, and this shows one a round trip before an acknowledgement is missed.
-func (l *Link) checkSilence(current *path) {
+func (l *Link) checkSilence(now time.Duration, current *path) {
 	state, receivedAt := &current.liveness, current.inbound.lastReceivedAt
 	nextProbe := expectation{dueAt: receivedAt + BackboneProbeInterval}
 	if l.profile.Backbone && state.silentSince != receivedAt && l.getDeadline(nextProbe) <= l.readAt && l.delivers(current) {
-		state.silentSince, state.needsProbe = receivedAt, true
+		state.silentSince, state.needsProbe, state.lastProbeAt = receivedAt, true, now
 	}
 }
 

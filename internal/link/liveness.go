@@ -264,3 +264,8 @@ func (p *path) getConfirmationTime() time.Duration {
 func (p *path) isSilent() bool {
 	return p.liveness.silentSince != 0 && p.liveness.silentSince == p.inbound.lastReceivedAt
 }
+
+func (p *path) awaitsAnswer() bool { return p.liveness.lastProbeAt > p.confirmedAt+time.Microsecond }
+
+// isSuspect is Measurement.IsSuspect.
+func (p *path) isSuspect() bool { return p.isSilent() && p.awaitsAnswer() }

@@ -42,7 +42,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		measurements = append(measurements, Measurement{
 			Provider:        current.provider,
 			Quality:         l.getConfirmedQuality(now, current),
-			IsSuspect:       current.isSilent() && current.liveness.lastProbeAt > current.confirmedAt+time.Microsecond,
+			IsSuspect:       current.isSuspect(),
 			RawDelay:        current.delay.getBase(),
 			DelayExcess:     current.delay.getExcessBound(),
 			RoundTrip:       roundTrip,

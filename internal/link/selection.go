@@ -106,7 +106,7 @@ func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
 	case now < l.getReleaseTime(p):
 		return Recovering
 	case p.isDrained || now < p.delay.stepEnd || now < p.loss.avoidUntil,
-		p.size.mayBeNarrow() && !p.carriesExpedited(now):
+		(p.size.mayBeNarrow() || p.isSuspect()) && !p.carriesExpedited(now):
 		return Avoided
 	}
 	return Healthy

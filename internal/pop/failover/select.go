@@ -37,7 +37,13 @@ type Route struct {
 type Candidate struct {
 	Segments wire.SegmentList
 	Target   *RouteTarget
-	state    State
+	// hopState grades the list by its links alone, and state also by its target.
+	state, hopState State
+}
+
+// isBetterThan prefers a route that only lacks a reply to one that crosses a failed link.
+func (c Candidate) isBetterThan(other Candidate) bool {
+	return c.state > other.state || c.state == other.state && c.state == Unconfirmed && c.hopState > other.hopState
 }
 
 // IsCurrent reports whether Select would return choice again. choice may be nil.
@@ -56,7 +62,8 @@ func (t *Tracker) Select(now time.Duration, table *route.Table, egress wire.PoPI
 		target := t.getRouteTarget(now, table.Epoch, list.RemoveProviders())
 		target.epoch = table.Epoch
 		target.neededAt.Store(int64(now))
-		return Candidate{list, target, min(target.State(), t.evaluateHops(list).state)}
+		hopState := t.evaluateHops(list).state
+		return Candidate{list, target, min(target.State(), hopState), hopState}
 	}
 	for _, planned := range entry.Routes {
 		chosen := Route{Planned: planned}
@@ -108,7 +115,7 @@ func (t *Tracker) selectCandidate(table *route.Table, entry *route.Entry, planne
 		if best.state == Working || list == excluded {
 			return
 		}
-		if candidate := evaluate(list); candidate.state > best.state {
+		if candidate := evaluate(list); candidate.isBetterThan(best) {
 			best = candidate
 		}
 	}
