@@ -33,13 +33,14 @@ func (q Quality) String() string {
 const reselectionGain = 5 * time.Millisecond
 
 // Selection is a link's choice of providers. It fits one atomic word, so forwarding takes no lock.
-type Selection uint32
+type Selection uint64
 
 const (
 	selectionNarrowShift  = 8
 	selectionFirstShift   = 16
 	selectionSecondShift  = 20
 	selectionQualityShift = 24
+	selectionHeldShift    = 32
 	selectionSilent       = 1 << 29
 	selectionInDoubt      = 1 << 30
 	selectionPeerHoldDown = 1 << 31
@@ -69,6 +70,11 @@ func (s Selection) SelectProvider(preferred wire.ProviderID, copyNumber uint8) w
 		return wire.ProviderID(s >> selectionFirstShift & 15)
 	}
 	return wire.ProviderID(s >> selectionSecondShift & 15)
+}
+
+// IsHeldDown reports whether the path on provider works, and is avoided only because it failed recently.
+func (s Selection) IsHeldDown(provider wire.ProviderID) bool {
+	return ProviderSet(s >> selectionHeldShift).Contains(provider)
 }
 
 // IsNarrow reports whether the path on provider may drop full-size datagrams.
@@ -126,10 +132,13 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	first := l.findBestPath(now, incumbent, nil)
 	second := l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), first)
 	quality, next := l.rankPath(now, first), Never
-	var acceptable, narrow ProviderSet
+	var acceptable, narrow, held ProviderSet
 	for _, current := range l.paths {
-		if l.rankPath(now, current) == quality {
+		switch l.rankPath(now, current) {
+		case quality:
 			acceptable.Add(current.provider)
+		case Recovering:
+			held.Add(current.provider)
 		}
 		if current.size.mayBeNarrow() {
 			narrow.Add(current.provider)
@@ -142,7 +151,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	l.selection = Selection(acceptable) | Selection(narrow)<<selectionNarrowShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
-		Selection(quality)<<selectionQualityShift
+		Selection(quality)<<selectionQualityShift | Selection(held)<<selectionHeldShift
 	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
 		l.selection |= selectionInDoubt
 	}

@@ -65,7 +65,7 @@ type Peer struct {
 	steeringByte uint8
 
 	// Forwarding reads these without the mutex.
-	selection     atomic.Uint32 // link.Selection
+	selection     atomic.Uint64 // link.Selection
 	ipv6Providers atomic.Uint32 // link.ProviderSet
 	current       atomic.Pointer[peerSession]
 	sessions      atomic.Pointer[[]*peerSession] // oldest first

@@ -98,7 +98,7 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 	}
 	actions := &w.actions
 	peer.link.Poll(w.now, w.readAt, actions)
-	previous := link.Selection(peer.selection.Swap(uint32(actions.Selection)))
+	previous := link.Selection(peer.selection.Swap(uint64(actions.Selection)))
 	result.hasChanged = previous.Quality() != actions.Selection.Quality() || peer.qualities != actions.Qualities ||
 		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering() || previous.IsSilent() != actions.Selection.IsSilent()
 	peer.qualities = actions.Qualities

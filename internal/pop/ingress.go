@@ -179,7 +179,7 @@ func (w *worker) beginRouted(stamp *wire.Stamp, payloadSize int) (header wire.Ro
 	}
 	var buffer [wire.MaxRouteHeaderSize]byte
 	encoded := stamp.Encode(buffer[:])
-	hop := next.selectHop(encoded)
+	hop := w.selectHop(next, encoded)
 	if !w.admitsPacket(next, encoded, hop) {
 		return nil, nil, drop.UtilizationLimit
 	}

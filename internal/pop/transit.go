@@ -44,7 +44,7 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 		w.reportSilence(header, wire.Silence{Next: nextID})
 	}
 	header.AdvanceIndex()
-	hop := next.selectHop(header)
+	hop := w.selectHop(next, header)
 	if !w.admitsPacket(next, header, hop) {
 		return drop.UtilizationLimit
 	}
@@ -55,12 +55,17 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 	return drop.None
 }
 
-// selectHop returns the path to n, the current segment of header: on the preferred provider
+// selectHop returns the path to next, the current segment of header: on the preferred provider
 // unless another one is in a better state.
-func (n *neighbor) selectHop(header wire.RouteHeader) mesh.Hop {
+func (w *worker) selectHop(next *neighbor, header wire.RouteHeader) mesh.Hop {
+	selection, provider := next.peer.Selection(), header.Segment(header.Index()).Provider()
+	// A flap costs a class with two copies no packet, but a substitute may be the other copy's provider.
+	if !selection.IsHeldDown(provider) || w.countCopies(header) == 1 {
+		provider = selection.SelectProvider(provider, header.Copy())
+	}
 	return mesh.Hop{
-		Peer:        n.peer,
-		Provider:    n.peer.Selection().SelectProvider(header.Segment(header.Index()).Provider(), header.Copy()),
+		Peer:        next.peer,
+		Provider:    provider,
 		IsExpedited: header.Service() == wire.ServiceExpedited,
 		IsTraffic:   header.Kind() == wire.PayloadPacket,
 	}

@@ -66,16 +66,25 @@ func (t *Tracker) Select(now time.Duration, table *route.Table, egress wire.PoPI
 		return Candidate{list, target, min(target.State(), hopState), hopState}
 	}
 	for _, planned := range entry.Routes {
-		chosen := Route{Planned: planned}
-		chosen.Copies[0] = t.selectCandidate(table, entry, planned.Segments, wire.SegmentList{}, evaluate)
-		if planned.SecondCopy.Len() > 0 {
-			chosen.Copies[1] = t.selectCandidate(table, entry, planned.SecondCopy, chosen.Copies[0].Segments, evaluate)
-		}
+		chosen := Route{planned, t.selectCopies(table, entry, planned, evaluate)}
 		choice.State = max(choice.State, chosen.Copies[0].state, chosen.Copies[1].state)
 		choice.Routes = append(choice.Routes, chosen)
 	}
 	choice.version = t.version.Load()
 	return choice
+}
+
+func (t *Tracker) selectCopies(table *route.Table, entry *route.Entry, planned route.Route, evaluate func(wire.SegmentList) Candidate) [2]Candidate {
+	if planned.SecondCopy.Len() == 0 {
+		return [2]Candidate{t.selectCandidate(table, entry, planned.Segments, wire.SegmentList{}, evaluate)}
+	}
+	// Only the planned copies are known to be independent, and a flap of one costs no packet.
+	first, second := evaluate(planned.Segments), evaluate(planned.SecondCopy)
+	if min(first.state, second.state) < Recovering || max(first.state, second.state) < Working {
+		first = t.selectCandidate(table, entry, planned.Segments, wire.SegmentList{}, evaluate)
+		second = t.selectCandidate(table, entry, planned.SecondCopy, first.Segments, evaluate)
+	}
+	return [2]Candidate{first, second}
 }
 
 // AppendControlRoutes appends the routes of class to send a message to pop on: none if none is thought to
