@@ -23,7 +23,6 @@ type sender struct {
 	node    *Node
 	queue   tun.Queue
 	flow    ippacket.Flow
-	tagger  mesh.HedgeTagger
 	batches [mesh.MaxRunners][][]byte
 }
 
@@ -85,7 +84,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		case isDiverted:
 			s.SendPacket(standby.peer, treatment&^wire.TreatmentDiverted, packet)
 		default:
-			packet = s.tagger.TagPacket(packet)
+			packet = s.TagPacket(packet)
 			s.SendPacket(standby.peer, treatment|wire.TreatmentSecondCopy, packet)
 		}
 	}

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"math/rand/v2"
 	"sync"
 
 	"vasterline.dev/vasterline/internal/drop"
@@ -12,23 +11,14 @@ import (
 // and 64 times as many from a busy sender, whose tags are consecutive.
 const hedgeGenerationSize = 1 << 16
 
-// HedgeTagger numbers the hedged packets of one goroutine. The zero value is ready.
-type HedgeTagger struct {
-	lastID uint64
-	buffer []byte
-}
-
-// TagPacket returns packet with a tag, valid until the next call. It keeps a tag that packet has.
-func (t *HedgeTagger) TagPacket(packet []byte) []byte {
+// TagPacket returns packet with a hedge tag, valid until the next call. It keeps a tag that packet has.
+func (w *Worker) TagPacket(packet []byte) []byte {
 	if tag, _ := wire.CutHedgeTag(packet); tag != 0 {
 		return packet
 	}
-	if t.lastID == 0 {
-		t.lastID = rand.Uint64()
-	}
-	t.lastID++
-	t.buffer = append(wire.AppendHedgeTag(t.buffer[:0], t.lastID), packet...)
-	return t.buffer
+	origin := uint64(w.node.bootID)<<28 + uint64(w.node.clockOrigin.Microseconds()) // 60 random bits
+	w.taggedPacket = append(wire.AppendHedgeTag(w.taggedPacket[:0], origin+w.node.hedgeCount.Add(1)), packet...)
+	return w.taggedPacket
 }
 
 // HedgeFilter passes the first copy of each packet for one site, whichever PoPs the copies have

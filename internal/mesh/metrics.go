@@ -3,9 +3,10 @@ package mesh
 import "github.com/prometheus/client_golang/prometheus"
 
 var (
-	latenessMetric    = prometheus.NewDesc("vasterline_timer_lateness_seconds", "Recent peak of how late the node ran. It lengthens failure detection.", nil, nil)
+	latenessMetric    = prometheus.NewDesc("vasterline_timer_lateness_seconds", "Recent peak of how late the node ran. It delays hedging.", nil, nil)
 	alarmsMetric      = prometheus.NewDesc("vasterline_path_alarms_total", "Paths taken down.", nil, nil)
 	falseAlarmsMetric = prometheus.NewDesc("vasterline_path_false_alarms_total", "Paths taken down that proved to be working.", nil, nil)
+	hedgesMetric      = prometheus.NewDesc("vasterline_hedged_packets_total", "Expedited packets that got a second copy because a peer was silent.", nil, nil)
 	rekeysMetric      = prometheus.NewDesc("vasterline_rekeys_total", "Sessions that replaced one with a peer that had not restarted.", nil, nil)
 )
 
@@ -21,5 +22,6 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	alarmCount, falseAlarmCount := n.Monitor.CountAlarms()
 	metrics <- prometheus.MustNewConstMetric(alarmsMetric, prometheus.CounterValue, float64(alarmCount))
 	metrics <- prometheus.MustNewConstMetric(falseAlarmsMetric, prometheus.CounterValue, float64(falseAlarmCount))
+	metrics <- prometheus.MustNewConstMetric(hedgesMetric, prometheus.CounterValue, float64(n.hedgeCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(rekeysMetric, prometheus.CounterValue, float64(n.rekeyCount.Load()))
 }

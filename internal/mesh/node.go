@@ -69,6 +69,7 @@ type Node struct {
 	polledPortVersion atomic.Uint64
 	createdPeerCount  atomic.Uint32
 	rekeyCount        atomic.Uint64
+	hedgeCount        atomic.Uint64
 	// busyCount counts the runners that are not waiting for input.
 	busyCount atomic.Int32
 	coreCount int

@@ -71,6 +71,7 @@ type Worker struct {
 	actions       link.Actions
 	scratch       []byte
 	relayedTrain  train
+	taggedPacket  []byte
 	joinedRecord  []byte
 	overflowCount uint64
 }

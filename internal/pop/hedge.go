@@ -10,12 +10,6 @@ import (
 // Meanwhile an expedited packet is hedged: it keeps its route, and a second copy avoids the peer. So a
 // failure costs a call only the time to notice the silence, and a stall moves nothing (journal/hedging.md).
 
-// hedgeRoute is the way of a second copy. segments is empty if the egress is this PoP.
-type hedgeRoute struct {
-	egress   egressChoice
-	segments wire.SegmentList
-}
-
 // isSilent reports whether the site's edge has stopped acknowledging. s may be nil.
 func (s *attachedSite) isSilent() bool {
 	return s != nil && s.peer != nil && s.peer.Selection().IsSilent()
@@ -34,56 +28,59 @@ func (w *worker) isRouteSilent(candidate *failover.Candidate, packet *classified
 	return candidate.Target.IsSilent(w.Now()) || w.node.tracker.IsSiteSilent(w.Now(), candidate.Segments.Egress(), packet.destination.ID)
 }
 
-// hedgePacket tags packet and sends its second copy, unless every route has a silent link.
-func (w *worker) hedgePacket(packet *classifiedPacket) (isHedged bool) {
-	hedge, ok := w.selectHedge(packet, 0)
+// hedgePacket tags packet and sends its second copy, unless every route has a silent link. The first
+// copy takes chosen to egress.
+func (w *worker) hedgePacket(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) {
+	hedge, ok := w.selectHedgeEgress(packet)
 	if !ok {
-		return false
+		return
 	}
-	packet.data = w.tagger.TagPacket(packet.data)
-	if hedge.egress.aggregate == nil {
-		return w.deliverLocally(packet) == drop.None
-	}
+	packet.data = w.TagPacket(packet.data)
 	second := *packet
-	second.hedgeSegments = hedge.segments
-	return w.stampPacket(hedge.egress, nil, &second) == drop.None
+	second.isSecondCopy = true
+	if chosen != nil && hedge.aggregate == egress.aggregate { // The packet has been admitted there.
+		w.stampPacket(egress, chosen, &second)
+	} else {
+		w.sendSecondCopy(hedge, &second)
+	}
 }
 
-// forwardSecondCopy is the ingress for an edge whose active PoP is silent. Only the edge says so, and
-// therefore the copy is under the same limits as any packet.
+// forwardSecondCopy is the ingress for an edge whose active PoP is silent.
 func (w *worker) forwardSecondCopy(source *attachedSite, packet *classifiedPacket) drop.Reason {
-	var silentPoP wire.PoPID
+	packet.isSecondCopy = true
 	for _, id := range w.config.policy.Site(source.id).PoPs {
-		if id != w.node.id && silentPoP == 0 {
-			silentPoP = id
+		if id != w.node.id && packet.silentPoP == 0 {
+			packet.silentPoP = id
 		}
 	}
-	hedge, ok := w.selectHedge(packet, silentPoP)
-	switch {
-	case !ok:
-		return drop.SiteUnreachable
-	case hedge.egress.aggregate == nil:
-		return w.deliverLocally(packet)
+	if egress, ok := w.selectHedgeEgress(packet); ok {
+		return w.sendSecondCopy(egress, packet)
 	}
-	packet.hedgeSegments = hedge.segments
-	return w.admitPacket(hedge.egress, packet)
+	return drop.SiteUnreachable
 }
 
-// selectHedge returns the way with the least risk through any PoP of the destination site.
-func (w *worker) selectHedge(packet *classifiedPacket, silentPoP wire.PoPID) (best hedgeRoute, ok bool) {
+func (w *worker) sendSecondCopy(egress egressChoice, packet *classifiedPacket) drop.Reason {
+	if egress.aggregate == nil {
+		return w.deliverLocally(packet)
+	}
+	return w.admitPacket(egress, packet)
+}
+
+// selectHedgeEgress returns the destination site's PoP that has the route with the least risk.
+func (w *worker) selectHedgeEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	site, bestRisk := packet.destination.ID, failover.SilentLink
 	for _, id := range packet.destination.PoPs {
 		egress, isRefuted, _ := w.evaluateEgress(packet, id, 0)
-		candidate, risk := hedgeRoute{egress: egress}, failover.SilentLink
+		risk := failover.SilentLink
 		switch {
 		case isRefuted:
 		case id == w.node.id && !w.node.sites.find(site).isSilent():
 			risk = failover.NoRisk
 		case id != w.node.id && !w.node.tracker.IsSiteSilent(w.Now(), id, site):
-			candidate.segments, risk = w.node.tracker.SelectHedge(w.Now(), egress.routes, silentPoP)
+			_, risk = w.node.tracker.SelectHedge(w.Now(), egress.routes, &egress.routes.Routes[0], packet.silentPoP)
 		}
 		if risk < bestRisk {
-			best, bestRisk = candidate, risk
+			best, bestRisk = egress, risk
 		}
 		if risk == failover.NoRisk {
 			break

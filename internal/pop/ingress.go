@@ -18,8 +18,9 @@ type classifiedPacket struct {
 	flowLabel   uint32
 	destination *policy.Site
 	class       *policy.Class
-	// hedgeSegments is the route of the second copy of a hedged packet, and otherwise empty.
-	hedgeSegments wire.SegmentList
+	// The second copy of a hedged packet avoids silentPoP, unless that is 0.
+	isSecondCopy bool
+	silentPoP    wire.PoPID
 }
 
 func getTreatment(service wire.Service, copyCount int) wire.Treatment {
@@ -80,7 +81,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	w.counters[stageIngress].add(len(packet.data))
 	if egress.aggregate == nil {
 		if packet.class.Service == wire.ServiceExpedited && w.node.sites.find(packet.destination.ID).isSilent() {
-			w.hedgePacket(packet)
+			w.hedgePacket(egress, nil, packet)
 		}
 		return w.deliverLocally(packet)
 	}
@@ -122,8 +123,7 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 	}
 }
 
-// stampPacket seals each copy of packet for the egress and sends it along its list. It ignores
-// chosen if packet has hedgeSegments.
+// stampPacket seals each copy of packet for the egress and sends it along its list.
 func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
 	keys := egress.aggregate.egress.peer.CurrentSession()
 	if keys == nil {
@@ -137,12 +137,16 @@ func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet
 		Service:   packet.class.Service,
 	}
 	payloadID, reason := keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)), drop.UnknownPoP
-	if packet.hedgeSegments.Len() > 0 {
-		stamp.Segments, stamp.Copy = packet.hedgeSegments, 1
+	if packet.isSecondCopy {
+		stamp.Copy = 1
+		stamp.Segments, _ = w.node.tracker.SelectHedge(w.Now(), egress.routes, chosen, packet.silentPoP)
 		return w.sealCopy(&stamp, keys, payloadID, packet)
 	}
+	if stamp.Service == wire.ServiceExpedited && w.isRouteSilent(&chosen.Copies[0], packet) {
+		w.hedgePacket(egress, chosen, packet)
+	}
 	copyCount := packet.class.Copies
-	if stamp.Service == wire.ServiceExpedited && w.isRouteSilent(&chosen.Copies[0], packet) && w.hedgePacket(packet) {
+	if tag, _ := wire.CutHedgeTag(packet.data); tag != 0 { // Its second copy is under way.
 		copyCount = 1
 	}
 	for copyNumber, candidate := range chosen.Copies[:copyCount] {

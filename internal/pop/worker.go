@@ -66,7 +66,6 @@ type worker struct {
 
 	flow          ippacket.Flow
 	scratch       []byte
-	tagger        mesh.HedgeTagger
 	probeRequests []failover.ProbeRequest
 	controlRoutes []wire.SegmentList
 }

@@ -75,3 +75,12 @@ func TestCallsReturnAtOnceToAPoPThatWasOnlyLate(t *testing.T) {
 		}
 	})
 }
+
+// The verdict takes longer than the limit, so only hedged packets can meet it.
+func TestFullSizePacketsAreHedged(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 43, popCount: 4}, func(b *backbone) {
+		flows := b.startMesh(trafficKind{voice.dscp, voice.interval, large.packetSize})
+		b.assertMaxGap(observeFlows(flows, time.Second, b.pops[lhr].stop), 500*time.Millisecond)
+	})
+}

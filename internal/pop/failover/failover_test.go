@@ -209,3 +209,34 @@ func TestRepeatedFailureOfALinkDoesNotDampItsRoutes(t *testing.T) {
 		assert.Equal(t, Working, target.State())
 	}
 }
+
+func TestSilenceMovesNoRouteAndSelectsTheHedgeWithTheLeastRisk(t *testing.T) {
+	f := newFixture()
+	choice := f.Select(f.now, f.table, egress, class)
+	assertHedge := func(expected wire.SegmentList, expectedRisk Risk) {
+		t.Helper()
+		hedge, risk := f.SelectHedge(f.now, choice, &choice.Routes[0], 0)
+		assert.Equal(t, expected, hedge)
+		assert.Equal(t, expectedRisk, risk)
+		assert.Equal(t, expected != primary, choice.Routes[0].Copies[0].Target.IsSilent(f.now))
+		assert.True(t, f.IsCurrent(f.now, choice, f.table))
+	}
+	f.HandleSilence(f.now, primaryTransit, wire.Silence{Next: egress})
+	assertHedge(backup, SilentPoP)
+	f.SetNeighbor(f.now, backupTransit, Neighbor{State: Working, IsSilent: true})
+	assertHedge(direct, SilentPoP)
+	f.now += silenceDuration
+	assertHedge(primary, NoRisk)
+}
+
+func TestUnconfirmedDetourReplacesABackupOverAFailedLink(t *testing.T) {
+	const detourTransit = 5
+	f := newFixture()
+	f.table.TransitPoPs = []wire.PoPID{detourTransit}
+	f.SetNeighbor(f.now, detourTransit, Neighbor{State: Working})
+	f.SetReachable(detourTransit, wire.PoPSet{}.Add(egress))
+	f.SetReachable(primaryTransit, nil)
+	f.SetReachable(backupTransit, nil)
+	f.SetNeighbor(f.now, egress, Neighbor{State: Failed})
+	assert.Equal(t, wire.NewSegmentList(ingress, detourTransit, egress), f.selectCopies()[0].Segments)
+}

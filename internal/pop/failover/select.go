@@ -43,7 +43,7 @@ type Candidate struct {
 
 // isBetterThan prefers a route that only lacks a reply to one that crosses a failed link.
 func (c Candidate) isBetterThan(other Candidate) bool {
-	return c.state > other.state || c.state == other.state && c.state == Unconfirmed && c.hopState > other.hopState
+	return c.state > other.state || c.state == Unconfirmed && other.state == Unconfirmed && c.hopState > other.hopState
 }
 
 // IsCurrent reports whether Select would return choice again. choice may be nil.

@@ -59,11 +59,10 @@ func (t *Tracker) IsSiteSilent(now time.Duration, egress wire.PoPID, site wire.S
 	return known != nil && known.IsSilent(now)
 }
 
-// SelectHedge returns the working route with the least risk among those of choice's entry. It counts
-// silentPoP, which may be 0, as silent too. It starts no probes.
-func (t *Tracker) SelectHedge(now time.Duration, choice *Choice, silentPoP wire.PoPID) (best wire.SegmentList, bestRisk Risk) {
-	first := &choice.Routes[0]
-	entry := findEntry(choice.Table, first.Planned.Segments.Egress(), []wire.ClassID{choice.Class})
+// SelectHedge returns the working list with the least risk among chosen, a route of choice, and its
+// backups. It counts silentPoP, which may be 0, as silent too. It starts no probes.
+func (t *Tracker) SelectHedge(now time.Duration, choice *Choice, chosen *Route, silentPoP wire.PoPID) (best wire.SegmentList, bestRisk Risk) {
+	entry := findEntry(choice.Table, chosen.Planned.Segments.Egress(), []wire.ClassID{choice.Class})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bestRisk = SilentLink
@@ -77,7 +76,7 @@ func (t *Tracker) SelectHedge(now time.Duration, choice *Choice, silentPoP wire.
 			}
 		}
 	}
-	consider(first.Copies[0].Segments, first.Copies[1].Segments)
+	consider(chosen.Copies[0].Segments, chosen.Copies[1].Segments)
 	consider(entry.Backups...)
 	consider(wire.NewSegmentList(t.self, entry.Egress))
 	return best, bestRisk
