@@ -131,7 +131,8 @@ func (c *chain) createNetwork(ctx context.Context) (err error) {
 }
 
 func (c *chain) linkNamespaces(ctx context.Context, first, second int) error {
-	const configureEnd = "link set to%[1]d mtu 1500 up\nroute add %[2]s dev to%[1]d src %[3]s"
+	// A namespace inherits arp_ignore, and may then answer only for the addresses of the asked device.
+	const configureEnd = "link set to%[1]d mtu 1500 up\naddress add %[3]s dev to%[1]d\nroute add %[2]s dev to%[1]d src %[3]s"
 	return errors.Join(
 		c.runIP(ctx, first, "link add to%d type veth peer name to%d netns %s", second, first, c.namespaces[second].Path()),
 		c.runIP(ctx, first, configureEnd, second, getUnderlayAddress(second), getUnderlayAddress(first)),
