@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
@@ -83,7 +84,7 @@ func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Con
 	defer p.logger.Info("stopped")
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Run(groupCtx) })
-	for _, task := range tasks {
+	for _, task := range append(tasks, hugepage.Run) {
 		group.Go(func() error {
 			task(groupCtx)
 			return nil

@@ -10,6 +10,7 @@ import (
 	"os"
 	"syscall"
 
+	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/lab/traffic"
 )
 
@@ -35,6 +36,7 @@ func Serve(ctx context.Context, kind string) error {
 		defer cancel()
 		server.ServeConn(os.Stdin)
 	}()
+	hugepage.Run(ctx)
 	<-ctx.Done()
 	return nil
 }
