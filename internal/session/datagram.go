@@ -24,6 +24,8 @@ type Scratch struct {
 	summary []byte
 }
 
+const checksumBlockSize = 64
+
 // summaryPadding fills the last group of 8 blocks, which GCM hashes faster than a few single ones.
 var summaryPadding [128]byte
 
@@ -39,7 +41,10 @@ func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associa
 	tagOffset := len(datagram) - wire.TagSize
 	s.summary = append(s.summary[:0], datagram[:wire.HeaderSize]...)
 	s.summary = binary.BigEndian.AppendUint16(s.summary, uint16(len(datagram)))
-	s.summary = binary.BigEndian.AppendUint32(s.summary, crc32.ChecksumIEEE(datagram[:tagOffset]))
+	// The CRC of a partial block would read an 8 KiB table, which is rarely cached.
+	checkedSize := tagOffset &^ (checksumBlockSize - 1)
+	s.summary = binary.BigEndian.AppendUint32(s.summary, crc32.ChecksumIEEE(datagram[:checkedSize]))
+	s.summary = append(s.summary, datagram[max(checkedSize, wire.HeaderSize):tagOffset]...)
 	s.summary = wire.AppendAuthenticatedBytes(s.summary, datagram[wire.HeaderSize:tagOffset])
 	s.summary = append(s.summary, summaryPadding[:-len(s.summary)&(len(summaryPadding)-1)]...)
 	return s.summary, datagram[tagOffset:]

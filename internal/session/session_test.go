@@ -144,6 +144,9 @@ func TestChangeThatKeepsTheChecksumPassesOnlyInsideASealedPayload(t *testing.T) 
 		}
 	}
 	tagOffset := len(datagram)
+	for offset := tagOffset&^(checksumBlockSize-1) - len(polynomial) + 1; offset < tagOffset; offset++ {
+		delete(isSealed, offset) // The tag covers a partial block directly.
+	}
 	datagram = append(datagram, make([]byte, wire.TagSize)...)
 	sender.SealDatagram(wire.Header{}, Authenticated, datagram, new(Scratch))
 	for offset := range tagOffset - len(polynomial) + 1 {
