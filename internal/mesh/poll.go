@@ -35,6 +35,7 @@ func (w *Worker) pollDuePeers() {
 		message := <-node.handshaker.relayed
 		w.backbone.RelayDatagram(message.peer, message.datagram)
 	}
+	prefetchLinks(w.duePeers)
 	for _, peer := range w.duePeers {
 		w.pollPeer(peer)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
@@ -47,6 +48,7 @@ func (q *timerQueue) schedule(peer *Peer, deadline time.Duration) (needsWake boo
 		heap.Push(&q.peers, peer)
 	case rounded < queued:
 		peer.timer.deadline.Store(rounded)
+		q.peers[peer.timer.heapIndex].deadline = rounded
 		heap.Fix(&q.peers, peer.timer.heapIndex)
 	}
 	if rounded >= q.wakeAt.Load() {
@@ -60,10 +62,14 @@ func (q *timerQueue) schedule(peer *Peer, deadline time.Duration) (needsWake boo
 func (q *timerQueue) appendDuePeers(peers []*Peer, now time.Duration) []*Peer {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.peers) > 0 && q.peers[0].timer.deadline.Load() <= int64(now) {
+	start := len(peers)
+	for len(q.peers) > 0 && q.peers[0].deadline <= int64(now) {
 		peer := heap.Pop(&q.peers).(*Peer)
-		peer.timer.deadline.Store(0)
+		prefetch.Value(peer)
 		peers = append(peers, peer)
+	}
+	for _, peer := range peers[start:] {
+		peer.timer.deadline.Store(0)
 	}
 	return peers
 }
@@ -73,7 +79,7 @@ func (q *timerQueue) planWake(limit time.Duration) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.peers) > 0 {
-		limit = min(limit, time.Duration(q.peers[0].timer.deadline.Load()))
+		limit = min(limit, time.Duration(q.peers[0].deadline))
 	}
 	q.wakeAt.Store(int64(limit))
 	return limit
@@ -86,26 +92,32 @@ func (n *Node) pollSoon(peer *Peer) {
 	}
 }
 
-type peerHeap []*Peer
+type peerHeap []heapEntry
+
+// heapEntry repeats the deadline, so that a comparison reads no peer.
+type heapEntry struct {
+	deadline int64
+	peer     *Peer
+}
 
 func (h peerHeap) Len() int { return len(h) }
 
-func (h peerHeap) Less(i, j int) bool { return h[i].timer.deadline.Load() < h[j].timer.deadline.Load() }
+func (h peerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
 
 func (h peerHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].timer.heapIndex, h[j].timer.heapIndex = i, j
+	h[i].peer.timer.heapIndex, h[j].peer.timer.heapIndex = i, j
 }
 
 func (h *peerHeap) Push(value any) {
 	peer := value.(*Peer)
 	peer.timer.heapIndex = len(*h)
-	*h = append(*h, peer)
+	*h = append(*h, heapEntry{peer.timer.deadline.Load(), peer})
 }
 
 func (h *peerHeap) Pop() any {
 	lastIndex := len(*h) - 1
-	peer := (*h)[lastIndex]
-	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	peer := (*h)[lastIndex].peer
+	(*h)[lastIndex], *h = heapEntry{}, (*h)[:lastIndex]
 	return peer
 }

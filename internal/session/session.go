@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -113,8 +114,9 @@ func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
 
 // NewPayloadID returns the ID for all copies of one packet. Only the owner of lane may call it.
 func (s *Session) NewPayloadID(lane wire.Lane) wire.PayloadID {
-	counter := s.outbound.getKey(payloadPurpose, lane).takeCounters(1)
-	return wire.PayloadID{Counter: counter, Key: uint8(s.Remote.Index), Lane: lane}
+	key := s.outbound.getKey(payloadPurpose, lane)
+	prefetch.Interface(key.aead) // SealPayload follows at the end of the batch.
+	return wire.PayloadID{Counter: key.takeCounters(1), Key: uint8(s.Remote.Index), Lane: lane}
 }
 
 // SealPayload encrypts payload in place, bound to header, which must have its wire.PayloadID. The

@@ -11,9 +11,11 @@ const (
 // empty. It is not safe for concurrent use.
 type Window struct {
 	// words is a ring with one bit per counter; its length is a power of two.
-	words   []uint64
-	first   uint64
-	highest uint64
+	words []uint64
+	// newestWord replaces the word of highest, so that counters in order rarely touch the ring.
+	newestWord uint64
+	first      uint64
+	highest    uint64
 }
 
 // Accept records counter. isFresh is false if it was seen before or is too old to tell.
@@ -24,13 +26,19 @@ func (w *Window) Accept(counter uint64) (missingCount int, isFresh bool) {
 		w.words, w.first, w.highest = make([]uint64, minWindowWords), counter, counter
 	case counter > w.highest:
 		missingCount = int(counter - w.highest - 1)
-		w.advance(counter)
+		if counter/64 != w.highest/64 {
+			w.advance(counter)
+		}
+		w.highest = counter
 	case w.highest/64-counter/64 >= uint64(len(w.words)):
 		return 0, false
 	case counter > w.first:
 		missingCount = -1
 	}
-	word, bit := w.getWord(counter/64), uint64(1)<<(counter%64)
+	word, bit := &w.newestWord, uint64(1)<<(counter%64)
+	if counter/64 != w.highest/64 {
+		word = w.getWord(counter / 64)
+	}
 	if *word&bit != 0 {
 		return 0, false
 	}
@@ -41,13 +49,13 @@ func (w *Window) Accept(counter uint64) (missingCount int, isFresh bool) {
 func (w *Window) getWord(index uint64) *uint64 { return &w.words[index&uint64(len(w.words)-1)] }
 
 func (w *Window) advance(counter uint64) {
+	*w.getWord(w.highest / 64), w.newestWord = w.newestWord, 0
 	for len(w.words) < maxWindowWords && counter/64-w.first/64 >= uint64(len(w.words)) {
 		w.doubleSize()
 	}
 	for offset := range min(counter/64-w.highest/64, uint64(len(w.words))) {
 		*w.getWord(counter/64 - offset) = 0
 	}
-	w.highest = counter
 }
 
 func (w *Window) doubleSize() {
