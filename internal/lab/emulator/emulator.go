@@ -44,6 +44,8 @@ type Emulator struct {
 	// ports is indexed by PoP, then provider.
 	ports      [][]port
 	transition atomic.Pointer[transition]
+	// Until hasRebound, no node knows any advertised port but the first.
+	hasRebound atomic.Bool
 }
 
 // transition is the latest change of state. A datagram that was already in a socket at that time
@@ -103,6 +105,9 @@ func (e *Emulator) SetFaults(faults []underlay.Fault) error {
 	for _, fault := range faults {
 		if err := e.options.Network.CheckEvent(fault.Event); err != nil {
 			return err
+		}
+		if fault.Event.Rebind {
+			e.hasRebound.Store(true)
 		}
 	}
 	state := underlay.NewState(e.options.Network, faults)

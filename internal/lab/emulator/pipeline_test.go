@@ -53,7 +53,8 @@ func (s *simulation) sendDatagram(source, destination underlay.Endpoint, wireSiz
 	plan, payload := s.emulator.options.Plan, s.buffer[:wireSize-wire.IPv4Overhead]
 	binary.BigEndian.PutUint32(payload, uint32(s.sentCount))
 	s.sentCount++
-	s.acceptMessage(&mmsg.Message{
+	defer s.acceptArrivals()
+	s.addMessage(&mmsg.Message{
 		Data: payload, SegmentSize: len(payload),
 		Remote: plan.GetListenAddress(source, 0), Local: plan.GetAdvertisedAddress(destination, 0).Addr(),
 	}, 0, s.now)

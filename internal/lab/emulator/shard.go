@@ -39,6 +39,7 @@ type shard struct {
 	sender
 	pollSet []unix.PollFd
 	reader  *mmsg.Reader
+	isBusy  bool
 	// nextSequences holds the sequence number of the next frame from each site host.
 	nextSequences []uint32
 }
@@ -86,17 +87,25 @@ func (s *shard) tryServe() (schedule, error) {
 	default:
 		next = schedule{s.findNextExpiry(now + idleTimeout), false}
 	}
+	s.isBusy = next.isBusy
 	s.dueTime.Store(int64(next.dueTime))
 	return next, nil
 }
 
 // relayBatch reads one batch from each ready socket and sends everything that is due.
 func (s *shard) relayBatch() (hasBacklog bool, err error) {
-	if err := mmsg.PollDescriptors(s.pollSet); err != nil {
-		return false, err
+	s.prefetchDue(0, evidence.ReadClock())
+	pollSet := s.pollSet
+	if s.isBusy && !s.emulator.hasRebound.Load() {
+		pollSet = pollSet[:len(pollSet)/underlay.AdvertisedPortCount]
 	}
-	for socketIndex, entry := range s.pollSet {
-		if entry.Revents == 0 {
+	if len(pollSet) > 1 {
+		if err := mmsg.PollDescriptors(pollSet); err != nil {
+			return false, err
+		}
+	}
+	for socketIndex, entry := range pollSet {
+		if len(pollSet) > 1 && entry.Revents == 0 {
 			continue
 		}
 		messageCount, err := s.readSocket(socketIndex)
@@ -105,6 +114,7 @@ func (s *shard) relayBatch() (hasBacklog bool, err error) {
 		}
 		hasBacklog = hasBacklog || messageCount == readBatchSize
 	}
+	s.prefetchDue(1, evidence.ReadClock())
 	// The second pass sends what became due during the first. Without it, even the least delay that
 	// a PoP measures would include the time to send a batch.
 	for range 2 {
@@ -131,22 +141,23 @@ func (s *shard) readSocket(socketIndex int) (messageCount int, err error) {
 		// Receive timestamps are wall-clock time. The bounds contain the effect of a clock step.
 		age := min(max(time.Duration(wallTime-message.ReceiveTime), 0), time.Second)
 		if source, _, _ := s.emulator.options.Network.ParseAddress(message.Remote.Addr().As4()); source.Kind != underlay.KindSiteHost {
-			s.health.ReceivedDatagrams += uint64(s.acceptMessage(message, portIndex, now-age))
+			s.addMessage(message, portIndex, now-age)
 		} else if source.Index < s.plan.HostCount {
-			s.acceptBundle(source.Index, message.Data, now-age)
+			s.addBundle(source.Index, message.Data, now-age)
 		}
 	}
+	s.health.ReceivedDatagrams += uint64(s.acceptArrivals())
 	return len(messages), err
 }
 
-// acceptBundle treats each frame as a datagram from a socket of its site.
-func (s *shard) acceptBundle(host int, bundle []byte, entryTime time.Duration) {
+// addBundle treats each frame as a datagram from a socket of its site.
+func (s *shard) addBundle(host int, bundle []byte, entryTime time.Duration) {
 	for sequence, frame := range underlay.ParseBundle(bundle) {
 		// The kernel counts a dropped bundle as one datagram. The gaps of reordered bundles sum to 0.
 		s.health.SocketDrops += uint64(int32(sequence - s.nextSequences[host]))
 		s.nextSequences[host] = sequence + 1
 		site := s.plan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: frame.Site}, 0)
 		message := mmsg.Message{Data: frame.Payload, SegmentSize: len(frame.Payload), Remote: site, Local: frame.Remote.Addr()}
-		s.health.ReceivedDatagrams += uint64(s.acceptMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime))
+		s.addMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime)
 	}
 }

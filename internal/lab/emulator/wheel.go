@@ -3,6 +3,7 @@ package emulator
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -29,6 +30,7 @@ func (p *datagramPool) clonePayload(payload []byte) *datagram {
 		clone = &datagram{payload: make([]byte, (sizeClass+1)*sizeClassBytes)}
 	}
 	p[sizeClass] = clone.next
+	prefetch.Value(clone.next)
 	clone.payload = append(clone.payload[:0], payload...)
 	return clone
 }
@@ -48,19 +50,40 @@ const (
 // timingWheel orders datagrams by due time in constant time. It never releases one early, and keeps
 // the insertion order of datagrams whose due times do not decrease.
 type timingWheel struct {
-	slots [slotCount]struct{ head, tail *datagram }
+	slots [slotCount]wheelSlot
 	// cursor is the start of the earliest slot that has not expired.
 	cursor time.Duration
 	// expired is the rest of the slot before cursor.
 	expired *datagram
 }
 
-func getSlotIndex(dueTime time.Duration) uint64 {
-	return uint64(dueTime) / uint64(slotWidth) % slotCount
+type wheelSlot struct{ head, tail *datagram }
+
+func (w *timingWheel) getSlot(dueTime time.Duration) *wheelSlot {
+	return &w.slots[uint64(dueTime)/uint64(slotWidth)%slotCount]
+}
+
+// prefetchDue prefetches the first and last datagram of each slot up to now at depth 0, and what they
+// point to at depth 1.
+func (w *timingWheel) prefetchDue(depth int, now time.Duration) {
+	for start := w.cursor; start <= min(now, w.cursor+2*maxWakeInterval); start += slotWidth {
+		slot := w.getSlot(start)
+		for _, due := range [...]*datagram{slot.head, slot.tail} {
+			switch {
+			case slot.head == nil:
+			case depth == 0:
+				prefetch.Value(due)
+			default:
+				prefetch.Value(due.link)
+				prefetch.Slice(due.payload)
+				prefetch.Value(due.next)
+			}
+		}
+	}
 }
 
 func (w *timingWheel) insertDatagram(inserted *datagram) {
-	slot := &w.slots[getSlotIndex(max(inserted.dueTime, w.cursor))]
+	slot := w.getSlot(max(inserted.dueTime, w.cursor))
 	if slot.head == nil {
 		slot.head = inserted
 	} else {
@@ -76,7 +99,7 @@ func (w *timingWheel) popDue(now time.Duration) *datagram {
 			if w.cursor+slotWidth > now {
 				return nil
 			}
-			slot := &w.slots[getSlotIndex(w.cursor)]
+			slot := w.getSlot(w.cursor)
 			w.expired, slot.head = slot.head, nil
 			w.cursor += slotWidth
 		}
@@ -91,7 +114,7 @@ func (w *timingWheel) popDue(now time.Duration) *datagram {
 // findNextExpiry returns when the next occupied slot ends, or limit if that is earlier.
 func (w *timingWheel) findNextExpiry(limit time.Duration) time.Duration {
 	start := w.cursor
-	for start < limit && w.slots[getSlotIndex(start)].head == nil {
+	for start < limit && w.getSlot(start).head == nil {
 		start += slotWidth
 	}
 	return min(start+slotWidth, limit)
