@@ -24,12 +24,15 @@ const (
 	startDelay = time.Second
 	// collectDelay lets the last packets arrive.
 	collectDelay = 1500 * time.Millisecond
+	// A run fails after twice its duration plus runTimeoutMargin, because the check grows with the duration.
+	runTimeoutMargin = 90 * time.Second
 )
 
 // Run plays the scenario and judges it.
 func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 	s := l.Plan.Scenario
-	ctx, cancel := context.WithCancel(ctx)
+	timeout := 2*s.Duration + runTimeoutMargin
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the run of %v did not end within %v; the machine may be overloaded", s.Duration, timeout))
 	defer l.tasks.Wait()
 	defer cancel()
 	load, err := l.prepareConfigLoad(ctx)
@@ -56,6 +59,7 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.printEvent("collect the evidence")
 	input, err := l.collectEvidence(ctx)
 	if err != nil {
 		return nil, err
@@ -79,7 +83,19 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 	if input.Epochs, err = l.readEpochLogs(); err != nil {
 		return nil, err
 	}
-	return checker.Check(input), nil
+	return checkPromises(ctx, input)
+}
+
+// checkPromises abandons the checker when ctx ends, because it cannot be interrupted.
+func checkPromises(ctx context.Context, input checker.Input) (*report.Report, error) {
+	results := make(chan *report.Report, 1)
+	go func() { results <- checker.Check(input) }()
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("check the promises: %w", context.Cause(ctx))
+	}
 }
 
 // startFlows fixes time 0.

@@ -57,7 +57,7 @@ func (l *Lab) playEvents(ctx context.Context) ([]*action, error) {
 	s := l.Plan.Scenario
 	actions := make([]*action, len(s.Events))
 	l.timeline.Events = make([]evidence.Event, len(s.Events))
-	playContext, cancel := context.WithTimeout(ctx, s.Duration+collectDelay-l.readTime())
+	playContext, cancel := context.WithTimeoutCause(ctx, s.Duration+collectDelay-l.readTime(), fmt.Errorf("the scenario ended at %v", s.Duration))
 	defer cancel()
 	group, groupContext := errgroup.WithContext(playContext)
 	for _, step := range listSteps(s) {

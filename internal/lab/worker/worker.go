@@ -59,14 +59,17 @@ func NewClient(kind string) (Client, *os.File, error) {
 // Query calls a method and returns its reply.
 func Query[Reply any](ctx context.Context, client Client, method string, argument any) (Reply, error) {
 	var reply, zero Reply
+	done := make(chan *rpc.Call, 1)
+	// Go blocks until the worker has read the argument.
+	go client.Go(client.Service+"."+method, argument, &reply, done)
 	select {
-	case call := <-client.Go(client.Service+"."+method, argument, &reply, nil).Done:
+	case call := <-done:
 		if _, isServerError := call.Error.(rpc.ServerError); call.Error != nil && !isServerError { //nolint:errorlint // net/rpc wraps no error
 			return zero, fmt.Errorf("no reply to %s.%s: %w", client.Service, method, call.Error)
 		}
 		return reply, call.Error
 	case <-ctx.Done():
-		return zero, context.Cause(ctx)
+		return zero, fmt.Errorf("no reply to %s.%s: %w", client.Service, method, context.Cause(ctx))
 	}
 }
 
