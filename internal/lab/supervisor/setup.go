@@ -48,6 +48,10 @@ func (l *Lab) startWorkers(ctx context.Context) error {
 	}
 	if l.isLarge() {
 		l.weightPoPs()
+		// A repair waits for the leader just when every PoP is busy.
+		for _, n := range l.controllers {
+			n.options.NiceIncrement = minLargeNiceIncrement
+		}
 	}
 	if err := l.startNamespaces(ctx); err != nil {
 		return err
