@@ -91,8 +91,9 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if c.hasPending {
 		timeout = 0
 	}
+	var delay time.Duration
 	if interval := c.group.options.WakeInterval; interval > 0 && timeout > 0 && !c.hasBacklog {
-		delay := max(interval-time.Since(c.lastWakeTime), 0)
+		delay = max(interval-time.Since(c.lastWakeTime), 0)
 		c.poller.Sleep(delay)
 		timeout -= delay
 	}
@@ -122,7 +123,10 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 		batchSize += len(message.Data)
 		message.Age = c.computeAge(readEndTime, message.receiveTime)
 	}
-	c.poller.RecordBatch(len(c.messages), batchSize)
+	// A worker that keeps up with WakeInterval parks after this batch, so it needs no handoff.
+	if delay == 0 || c.hasBacklog {
+		c.poller.RecordBatch(len(c.messages), batchSize)
+	}
 	return c.messages, nil
 }
 
