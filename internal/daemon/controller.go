@@ -113,7 +113,11 @@ func RunController(ctx context.Context, config *nodeconfig.Controller, logOutput
 			return err
 		}
 		replica, err := controller.New(controller.Options{
-			Config: config, Credentials: credentials, Logger: p.logger, Registerer: p.registry, Listen: udpio.Listen,
+			Config: config, Credentials: credentials, Logger: p.logger, Registerer: p.registry,
+			Listen: func(options udpio.Options) ([]udpio.Conn, error) {
+				options.WakeInterval = config.WakeInterval
+				return udpio.Listen(options)
+			},
 		})
 		if err != nil {
 			return err

@@ -46,6 +46,9 @@ type Controller struct {
 	Ports []Port `yaml:"ports"`
 	// EpochLog is an optional file to which the leader appends each epoch.
 	EpochLog string `yaml:"epoch_log"`
+	// WakeInterval is udpio.Options.WakeInterval of Ports. 3 ms saves a fifth of the CPU time with 120 PoPs.
+	// It is 0 by default because it delays commits; set it on a shared machine (journal/lab-cpu.md).
+	WakeInterval time.Duration `yaml:"wake_interval,omitempty"`
 }
 
 // DataPlane holds the I/O settings of PoPs and edges. See udpio.Options.

@@ -75,6 +75,7 @@ func (c *Controller) Normalize(baseDirectory string) error {
 	return cmp.Or(
 		c.Common.Normalize(baseDirectory),
 		resolvePath(baseDirectory, &c.EpochLog),
+		checkWakeInterval(c.WakeInterval),
 		checkKey(c.Name != "", "name", "a value is required"),
 		err,
 		checkKey(c.APIListen.Port() != 0, "api_listen", "an IP address and a non-zero port are required"),
@@ -90,8 +91,12 @@ func isReachableHostPort(address string) bool {
 }
 
 func (d DataPlane) validate() error {
-	return checkKey(d.WakeInterval >= 0 && d.WakeInterval <= maxWakeInterval, "wake_interval",
-		"expected 0s to %s, found %s", maxWakeInterval, d.WakeInterval)
+	return checkWakeInterval(d.WakeInterval)
+}
+
+func checkWakeInterval(interval time.Duration) error {
+	return checkKey(interval >= 0 && interval <= maxWakeInterval, "wake_interval",
+		"expected 0s to %s, found %s", maxWakeInterval, interval)
 }
 
 // Normalize implements Config.

@@ -96,13 +96,20 @@ func newCommonSettings(ports []nodeconfig.Port) nodeconfig.Common {
 
 func (l *Lab) newControllerSettings(n *node) *nodeconfig.Controller {
 	ports := l.listPorts(underlay.KindController, n.index)
-	return &nodeconfig.Controller{Common: newCommonSettings(ports), Name: n.name, APIListen: ports[0].Listen, Ports: ports, EpochLog: epochLogName}
+	return &nodeconfig.Controller{
+		Common: newCommonSettings(ports), Name: n.name, APIListen: ports[0].Listen, Ports: ports, EpochLog: epochLogName,
+		WakeInterval: min(l.getWakeInterval(), wakeIntervalPerPoP),
+	}
+}
+
+// getWakeInterval grows with the number of PoPs per core, because wake-ups cost more than packets.
+func (l *Lab) getWakeInterval() time.Duration {
+	return min(time.Duration(len(l.pops)/runtime.GOMAXPROCS(0))*wakeIntervalPerPoP, maxWakeInterval)
 }
 
 func (l *Lab) newPoPSettings(n *node) *nodeconfig.PoP {
 	settings := &nodeconfig.PoP{Common: newCommonSettings(l.listPorts(underlay.KindPoP, n.index)), Workers: 1}
-	// Wake-ups cost more than packets, so the more PoPs share a core, the less often each wakes.
-	settings.WakeInterval = min(time.Duration(len(l.pops)/runtime.GOMAXPROCS(0))*wakeIntervalPerPoP, maxWakeInterval)
+	settings.WakeInterval = l.getWakeInterval()
 	controlPorts := l.listPorts(underlay.KindPoPControl, n.index)
 	for provider, port := range l.listPorts(underlay.KindPoP, n.index) {
 		settings.Ports = append(settings.Ports, nodeconfig.PoPPort{Provider: port.Provider, Listen: port.Listen, ControlListen: controlPorts[provider].Listen})
