@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -12,15 +11,11 @@ import (
 const (
 	// A PoP's scheduled probes, and extra fill from what they leave: 200 a second at 120 PoPs.
 	steadyProbeRate, steadyProbeBurst = 1150, 400
-	// A node's sweeps of links without expedited traffic.
-	sweepProbeRate, sweepProbeBurst = 300, 12000
-	// A node's tests after a single gap. Background loss exhausts this budget, and then costs no more.
-	speculativeProbeRate, speculativeProbeBurst = 50, 3000
-	// A port's retests of lossy paths, which go on for as long as the loss does.
-	retestProbeRate, retestProbeBurst = 190, 200
-	// All of a node's tests, as their trains leave. Verdicts refill the other budgets, and rounds on
-	// many paths overlap, so without this limit the tests can cause the loss that starts more tests.
-	totalProbeRate, totalProbeBurst = 3000, 1000
+	// All of a node's tests. Without this ceiling they can cause the loss that starts more tests.
+	testProbeRate, testProbeBurst = 3000, 1000
+	// Routine tests go on for as long as any loss does. Each of their probes is charged
+	// routineProbeCost times, which leaves them 300 a second.
+	routineProbeCost = 10
 )
 
 // probeBudget is a token bucket. It is safe for concurrent use, and the zero value is full.
@@ -42,46 +37,47 @@ func (b *probeBudget) spend(now time.Duration, probeCount, rate, burst int) int 
 	return probeCount
 }
 
-func (b *probeBudget) refill() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.fullAt = 0
-}
-
-// probePriority orders the tests that compete for a node's total budget. Each may use a larger part
-// of the burst than the one below, so a lower one gets only the rate that the higher ones leave.
-type probePriority int
-
-const (
-	// priorityConfirmation is for a path whose samples agree with how it is treated.
-	priorityConfirmation probePriority = iota + 1
-	// priorityContradiction is for a path whose samples suggest that it is treated wrongly.
-	priorityContradiction
-	// priorityFirstRound comes before that, because a path's first probes tell the most.
-	priorityFirstRound
-	// priorityExpedited is for a path that may be losing expedited traffic.
-	priorityExpedited
-)
-
 // SetProbeAdmission sets a function that reports whether the path on a provider has spare capacity
 // for a loss test. Poll calls it.
 func (l *Link) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
 	l.admitsProbes = admitsProbes
 }
 
-// admitTrain reports whether probeCount probes may leave on p now, and charges them if so.
-func (l *Link) admitTrain(now time.Duration, p *path, probeCount int) bool {
-	priority := p.loss.round.priority
-	switch {
-	case p.carriesExpedited(now) && !p.loss.isLossy && (p.loss.contrary.lostCount > 0 || p.loss.sweep.isUndecided()):
-		priority = priorityExpedited
-	case priority < priorityFirstRound && l.hasExpeditedTraffic(now):
-		priority++
+// probePriority orders the tests that compete for a node's budget.
+type probePriority struct {
+	// A test may use more of the burst than one with a lower risk, which gets only the rate that is left.
+	risk      float64
+	isRoutine bool
+}
+
+func (p probePriority) getTrainCost() int {
+	if p.isRoutine {
+		return trainLength * routineProbeCost
 	}
+	return trainLength
+}
+
+// getBurstShare returns 0.1 to 0.3 for a routine test, and 0.3 to 1 for any other.
+func (p probePriority) getBurstShare() float64 {
+	const maxRisk = 8
+	rank := min(max(p.risk/maxRisk+1, 0), 2) / 2
+	if p.isRoutine {
+		return 0.1 + 0.2*rank
+	}
+	return 0.3 + 0.7*rank
+}
+
+// getRetryInterval keeps a hundred waiting tests from polling on every tick.
+func (p probePriority) getRetryInterval() time.Duration {
+	return 3*Tick + time.Duration(p.getTrainCost())*time.Second/testProbeRate
+}
+
+// admitTrain reports whether a train may leave on p now, and charges it if so.
+func (l *Link) admitTrain(now time.Duration, p *path, priority probePriority) bool {
 	// A lossy provider makes all nodes test at once, so those that are short of CPU time test less.
-	rate := int(totalProbeRate * toleratedLateness / max(l.monitor.GetLateness(now), toleratedLateness))
+	rateShare := float64(toleratedLateness) / float64(max(l.monitor.GetLateness(now), toleratedLateness))
 	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) &&
-		l.monitor.totalBudget.spend(now, probeCount, rate, totalProbeBurst*rate/totalProbeRate*int(priority)/int(priorityExpedited)) > 0
+		l.monitor.testBudget.spend(now, priority.getTrainCost(), int(rateShare*testProbeRate), int(rateShare*priority.getBurstShare()*testProbeBurst)) > 0
 }
 
 // getFillCount returns how many probes to add to a path that has sent sentCount datagrams in a
@@ -94,17 +90,4 @@ func (l *Link) getFillCount(now time.Duration, sentCount int) int {
 		return 0
 	}
 	return baseCount + l.monitor.steadyBudget.spend(now, fullCount-baseCount, steadyProbeRate, steadyProbeBurst*fullCount/maxTrainLength)
-}
-
-// spendSpeculativeBudget reserves half of the burst for links with expedited traffic.
-func (l *Link) spendSpeculativeBudget(now time.Duration, probeCount int) int {
-	burst := speculativeProbeBurst
-	if !l.hasExpeditedTraffic(now) {
-		burst /= 2
-	}
-	return l.monitor.speculativeBudget.spend(now, probeCount, speculativeProbeRate, burst)
-}
-
-func (l *Link) hasExpeditedTraffic(now time.Duration) bool {
-	return slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.lastExpeditedAt < trafficMemory })
 }

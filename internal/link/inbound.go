@@ -44,7 +44,7 @@ type inbound struct {
 	request  wire.AckRequest
 	ackDueAt time.Duration
 	// loss has the samples up to pooledAck.
-	loss      pathLoss
+	loss      lossVerdict
 	pooledAck wire.Ack
 }
 

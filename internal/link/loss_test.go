@@ -11,17 +11,17 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// sampledPort feeds random samples to the paths of one pool, in turn.
+// sampledPort feeds random samples to the paths of one port, in turn.
 type sampledPort struct {
-	now    time.Duration
-	random *rand.Rand
-	link   Link
-	pool   lossPool
-	paths  []pathLoss
+	now         time.Duration
+	random      *rand.Rand
+	sweeps      portSweeps
+	paths       []lossVerdict
+	changeCount int
 }
 
 func newSampledPort(seed uint64, pathCount int) *sampledPort {
-	return &sampledPort{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), paths: make([]pathLoss, pathCount)}
+	return &sampledPort{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), paths: make([]lossVerdict, pathCount)}
 }
 
 // sendDatagrams delivers datagramCount on each path. The first lossyCount paths lose rate of all
@@ -34,8 +34,9 @@ func (s *sampledPort) sendDatagrams(datagramCount, lossyCount int, rate, burstLe
 			if index < lossyCount && s.random.Float64() < rate/burstLength {
 				samples = lossSamples{1 + burstLength, burstLength, 1}
 			}
-			path := &s.paths[index]
-			path.setScope(s.now, path.addPooledSamples(s.now, &s.pool, samples, s.link.getIdleThreshold(s.now, path)))
+			if s.paths[index].addSamples(s.now, samples, lossContext{port: &s.sweeps, sweep: &s.sweeps.outbound}) {
+				s.changeCount++
+			}
 		}
 	}
 }
@@ -54,9 +55,8 @@ func TestLossVerdictStartsHoldsAndEnds(t *testing.T) {
 			port := newSampledPort(seed, 1)
 			port.sendDatagrams(test.detectionCount, 1, test.rate, test.burstLength)
 			require.True(t, port.paths[0].isLossy, "%+v, seed %d", test, seed)
-			verdictAt := port.paths[0].verdictAt
 			port.sendDatagrams(5000, 1, test.rate, test.burstLength)
-			require.Equal(t, verdictAt, port.paths[0].verdictAt, "%+v, seed %d", test, seed)
+			require.Equal(t, 1, port.changeCount, "%+v, seed %d", test, seed)
 			port.sendDatagrams(test.recoveryCount, 1, test.rateAfter, 1)
 			require.False(t, port.paths[0].isLossy, "%+v, seed %d", test, seed)
 		}
@@ -68,33 +68,59 @@ func TestBackgroundLossCausesNoVerdict(t *testing.T) {
 		port := newSampledPort(1, 20)
 		for range 500 {
 			port.sendDatagrams(100, 20, 0.005, burstLength)
-			require.Equal(t, wire.LossOnFewPaths, port.pool.getScope())
+			require.Zero(t, port.sweeps.outbound.getHint(port.now))
 		}
-		assert.Zero(t, port.pool.verdictAt)
+		assert.Zero(t, port.changeCount)
 	}
 }
 
-func TestPoolClassifiesPathsWithFewSamples(t *testing.T) {
+func (s *sampledPort) countLossyPaths() (lossyCount int) {
+	for _, path := range s.paths {
+		if path.isLossy {
+			lossyCount++
+		}
+	}
+	return lossyCount
+}
+
+// testFirstPath sends datagrams on one path until it starts a sweep, as its test would.
+func (s *sampledPort) testFirstPath(rate float64) {
+	allPaths, startedAt := s.paths, s.sweeps.outbound.startedAt
+	for s.paths = allPaths[:1]; s.sweeps.outbound.startedAt == startedAt; {
+		s.sendDatagrams(1, 1, rate, 1)
+	}
+	s.paths = allPaths
+}
+
+func TestSweepClassifiesPathsWithFewSamples(t *testing.T) {
 	port := newSampledPort(2, 119)
+	port.testFirstPath(0.03)
 	port.sendDatagrams(15, 119, 0.03, 1)
-	assert.Equal(t, wire.LossOnAllPaths, port.pool.getScope())
+	assert.Equal(t, 119, port.countLossyPaths())
+	port.sendDatagrams(400, 119, 0.03, 1)
+	port.testFirstPath(0)
 	port.sendDatagrams(10, 0, 0, 1)
-	for _, path := range port.paths {
-		require.False(t, path.isLossy)
-	}
+	assert.Zero(t, port.countLossyPaths())
 }
 
-func TestPoolDoesNotMarkCleanPathsLossy(t *testing.T) {
+func TestSweepDoesNotMarkCleanPathsLossy(t *testing.T) {
 	port := newSampledPort(3, 30)
 	port.sendDatagrams(100, 2, 0.5, 1)
-	assert.Zero(t, port.paths[2].history, "two paths caused a verdict of the pool")
+	assert.Equal(t, 2, port.changeCount)
 
 	port = newSampledPort(3, 30)
 	port.sendDatagrams(1000, 25, 0.04, 1)
-	assert.NotEqual(t, wire.LossOnFewPaths, port.pool.getScope())
 	for index, path := range port.paths {
 		assert.Equal(t, index < 25, path.isLossy, "path %d", index)
-		assert.False(t, path.sweep.isPending, "path %d may be presumed lossy", index)
+	}
+}
+
+func TestFilterStaysFiniteOnExtremeSamples(t *testing.T) {
+	var filter lossFilter
+	for index, samples := range []lossSamples{{1 << 31, 0, 0}, {1 << 15, 1 << 15, 255}, {0, -1 << 15, -1 << 15}, {1 << 15, 1 << 15, 0}} {
+		filter.advance(time.Hour + time.Duration(index))
+		filter.addSamples(samples)
+		assert.InDelta(t, 0, filter.getLogOdds(), 100, "%+v", samples)
 	}
 }
 
@@ -136,18 +162,18 @@ func TestVerdictsCannotRaiseTheTotalProbeRate(t *testing.T) {
 	}
 	probeCount := 0
 	for now := time.Hour; now < time.Hour+time.Second; now += Tick {
-		monitor.speculativeBudget.refill()
 		for _, tested := range links {
 			for _, current := range tested.paths {
 				var actions Actions
-				current.liveness.isAlive, current.loss.lastLossAt = true, now
+				current.liveness.isAlive, current.loss.isSuspect, current.lastExpeditedAt = true, true, now
+				current.loss.filter.advance(now)
 				tested.planLossTest(now, current, &actions)
 				probeCount += actions.LossTrains[current.provider].DatagramCount
 			}
 		}
 	}
-	assert.GreaterOrEqual(t, probeCount, totalProbeRate)
-	assert.LessOrEqual(t, probeCount, totalProbeRate+totalProbeBurst)
+	assert.GreaterOrEqual(t, probeCount, testProbeRate)
+	assert.LessOrEqual(t, probeCount, testProbeRate+testProbeBurst)
 }
 
 func TestExtraFillGetsWhatScheduledProbesLeave(t *testing.T) {

@@ -166,7 +166,7 @@ func TestLossTestNeedsSpareCapacity(t *testing.T) {
 	call.conditions, call.probeCount = gilbertLoss{percent: 4}, 0
 	call.runUntil(2*time.Second, call.isLossy)
 	assert.NotZero(t, call.firstLossAt)
-	assert.LessOrEqual(t, call.probeCount, cleanProbeCount+idleTrainLength)
+	assert.LessOrEqual(t, call.probeCount, cleanProbeCount+trainLength)
 }
 
 var lossSeeds = flag.Uint64("loss-seeds", 0, "number of seeds for TestLossStatistics")
@@ -176,7 +176,7 @@ func TestLossStatistics(t *testing.T) {
 	if *lossSeeds == 0 {
 		t.Skip("it takes a minute; run it with -loss-seeds")
 	}
-	for _, loss := range [][2]float64{{0.5, 2}, {0.9, 1}, {0.9, 4}, {2, 1}, {2, 2}, {3, 1}, {3, 2}, {4, 1}, {4, 2}, {4, 4}, {10, 1}, {30, 1}} {
+	for _, loss := range [][2]float64{{0.5, 2}, {0.9, 1}, {0.9, 4}, {2, 1}, {2, 2}, {2, 4}, {3, 1}, {3, 2}, {4, 1}, {4, 2}, {4, 4}, {10, 1}, {30, 1}} {
 		t.Run(fmt.Sprintf("%v_burst_%v", loss[0], loss[1]), func(t *testing.T) {
 			t.Parallel()
 			var times, timesAfterLoss []time.Duration

@@ -1,152 +1,124 @@
 package link
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// Thresholds on the log odds that a path is lossy.
 const (
-	// During an incident, minVerdictGaps make an idle path lossy, and incumbentConfidence one with calls.
-	minVerdictGaps      = 3
-	incumbentConfidence = 3
-	incidentDuration    = 3 * time.Second
-	// deferredConfidence holds calls on a path with less than heavyLoss while the paths that they
-	// would move to are under test.
-	deferredConfidence = 20
-	heavyLoss          = 0.1
-	// With suspectExcess losses above lossThreshold, a test runs without a pause.
-	suspectExcess = 3
-	// accessSuspicionTime is how long traffic avoids an access path after two losses close together.
-	accessSuspicionTime = 4 * time.Second
+	// A gap makes a path suspect from suspectLogOdds. A suspicion and a verdict end at cleanLogOdds.
+	suspectLogOdds, cleanLogOdds = -5, -10
+	// A path becomes lossy at lossyLogOdds. With a hint, hintedLogOdds suffice where an error moves no call.
+	lossyLogOdds, hintedLogOdds = 4, 3
+	// From sweepLogOdds, a verdict is certain enough to start a sweep.
+	sweepLogOdds = 5
+	// A hint sets even odds at wire.ScopeManyPaths, and hintLogOdds at wire.ScopeAllPaths.
+	hintLogOdds = 4
 )
 
-// isLossy reports whether traffic must avoid p. A path that a sweep has not reached is presumed to be
-// like the rest of its pool or link. Calls leave a path only for a loss of its own.
-func (l *Link) isLossy(p *path) bool {
-	state := &p.loss
-	return state.isLossy || state.sweep.isPending && l.profile.Backbone && !state.isIncumbent &&
-		(state.scope == wire.LossOnAllPaths || slices.ContainsFunc(l.paths, func(sibling *path) bool { return sibling.loss.isLossy }))
+// lossHints are the changes that related paths have just shown: in the sweeps at this end and the other,
+// and on the link's other providers.
+type lossHints struct{ sweep, peerSweep, link wire.LossHint }
+
+// getScope adds the link's hint to the sweeps', because they are independent. In a fault of many links,
+// one provider's verdict thus stands for the others.
+func (h lossHints) getScope(isRecovery bool) wire.LossScope {
+	return min(h.getSweepScope(isRecovery)+h.link.GetScope(isRecovery), wire.ScopeAllPaths)
 }
 
-// addLossSamples reports whether the path may need probes.
-func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (needsPoll bool) {
-	state, samples := &acked.loss, acked.size.discountProbe(countLossSamples(acked.lastAck, ack))
-	state.rate += (samples.lostCount - state.rate*samples.sentCount) / max(samples.sentCount, lossRateSamples)
-	wasLossy, wasUndecided := state.isLossy, state.sweep.isUndecided()
-	scope := state.addPooledSamples(now, &l.getPools(acked).outbound, samples, l.getOutboundThreshold(now, acked))
-	if state.scope == wire.LossOnFewPaths {
-		state.isIncumbent = acked.carriesExpedited(now)
+func (h lossHints) getSweepScope(isRecovery bool) wire.LossScope {
+	return max(h.sweep.GetScope(isRecovery), h.peerSweep.GetScope(isRecovery))
+}
+
+// lossVerdict is the sequential test of one path. Both ends run it on the same samples.
+type lossVerdict struct {
+	filter  lossFilter
+	logOdds float64
+	// hints are those that filter reflects.
+	hints lossHints
+	// isSuspect means that a gap or a hint has opened the test of a path that is not lossy.
+	isLossy, isSuspect bool
+	// isUnconfirmed means that the path is lossy, and that no sweep predicted that or has followed it.
+	isUnconfirmed bool
+	lastGapAt     time.Duration
+	vote          sweepVote
+}
+
+// lossContext is what a verdict needs to know about its surroundings.
+type lossContext struct {
+	port *portSweeps
+	// sweep is the one of port in the path's direction.
+	sweep              *lossSweep
+	peerHint, linkHint wire.LossHint
+	// needsOwnGap means that hints alone must not make the path lossy.
+	needsOwnGap, hasBackgroundLoss bool
+}
+
+func (v *lossVerdict) addSamples(now time.Duration, samples lossSamples, context lossContext) (hasChanged bool) {
+	// With few samples a second, the chance of a new fault would keep a recovery from reaching cleanLogOdds.
+	if isRecovering := v.isLossy && v.logOdds < 0; !isRecovering {
+		v.filter.advance(now)
 	}
-	state.setScope(now, max(scope, ack.LossScope))
-	if !l.profile.Backbone {
-		state.expireVerdict(now)
+	v.applyHints(lossHints{context.sweep.getHint(now), context.peerHint, context.linkHint}, context.hasBackgroundLoss)
+	context.sweep.addSamples(now, v, samples)
+	v.filter.addSamples(samples)
+	v.logOdds = v.filter.getLogOdds()
+
+	hasGap := samples.gapCount > 0
+	if hasGap {
+		v.lastGapAt = now
 	}
-	if state.isLossy != wasLossy || state.sweep.isUndecided() != wasUndecided {
-		state.round = probeRound{}
-	}
-	if ack.RequestsTest {
-		state.requestTest(now)
-	}
-	if ack.RequestsTest || state.verdictAt == now || state.sweep.isUndecided() && !wasUndecided {
-		l.recordLossIncident(now, &state.pathLoss)
-	}
-	l.detectBurst(now, acked, samples)
-	if samples.lostCount > 0 {
-		acked.size.requestProbe(now, true)
-		if !l.profile.Backbone && state.hasRepeatedGaps() {
-			state.avoidUntil = now + accessSuspicionTime
+	v.isSuspect = (v.isSuspect || hasGap && v.logOdds > suspectLogOdds) && v.logOdds > cleanLogOdds
+	if hasChanged = v.isVerdictWrong(hasGap, context.needsOwnGap); hasChanged {
+		context.sweep.prolong(now, v.isLossy)
+		if v.isLossy = !v.isLossy; !v.isLossy && !v.isUnconfirmed {
+			context.port.start(now, v)
 		}
+		v.isUnconfirmed = v.isLossy && v.hints.getSweepScope(false) == wire.ScopeFewPaths
 	}
-	if state.verdictAt == now || !state.isLossy && state.getConfidence() >= incumbentConfidence && l.hasTraffic(now) {
-		l.testSiblings(now, acked)
+	// The link's hint does not count, or wrong verdicts could spread from port to port.
+	if v.isUnconfirmed && v.logOdds >= sweepLogOdds+hintLogOdds*float64(v.hints.link.GetScope(false)) {
+		v.isUnconfirmed = false
+		context.port.start(now, v)
 	}
-	return samples.lostCount > 0 || state.isLossy || state.sweep.isPending || state.requestedAt == now
+	return hasChanged
 }
 
-// testSiblings tests the providers that traffic is about to move to, which may share the cause of the
-// loss on suspect. Those that are idle and have gaps of their own share its verdict.
-func (l *Link) testSiblings(now time.Duration, suspect *path) {
-	if suspect.loss.scope == wire.LossOnAllPaths && !l.hasExpeditedTraffic(now) {
-		return // The port explains the loss.
+// applyHints also withdraws a hint that ends without having changed the verdict.
+func (v *lossVerdict) applyHints(hints lossHints, hasBackgroundLoss bool) {
+	previous, current := v.hints.getScope(v.isLossy), hints.getScope(v.isLossy)
+	if v.hints = hints; current == previous {
+		return
 	}
-	for _, sibling := range l.paths {
-		if suspect.loss.isLossy && sibling.loss.hasRepeatedGaps() && !sibling.carriesExpedited(now) {
-			sibling.loss.startVerdict(now)
-			sibling.loss.round = probeRound{}
+	if previous == wire.ScopeFewPaths {
+		// An idle path would not have shown background loss yet, and another provider may share a fault only mildly.
+		if !v.isLossy && (hasBackgroundLoss || hints.getSweepScope(false) == wire.ScopeFewPaths) {
+			v.filter.redraw(backgroundLevels, 0.5)
 		}
-		sibling.loss.requestTest(now)
-		sibling.loss.siblingLossAt = now
+		v.filter.redraw(selectLevels(!v.isLossy), math.Exp(-hintLogOdds))
+		v.isSuspect = true
 	}
+	v.filter.raiseOdds(selectLevels(!v.isLossy), hintLogOdds*(float64(current)-float64(previous)))
 }
 
-// recordLossIncident prolongs an incident only for a verdict at full confidence. Otherwise background
-// loss would sustain it with the wrong verdicts that it allows.
-func (l *Link) recordLossIncident(now time.Duration, cause *pathLoss) {
-	isCertain := cause.verdictAt == now && cause.history.getLossyConfidence() >= verdictConfidence
-	if l.profile.Backbone && (isCertain || now-l.monitor.lossIncidentAt.load() > lossMemory) {
-		l.monitor.lossIncidentAt.store(now)
+func (v *lossVerdict) isVerdictWrong(hasGap, needsOwnGap bool) bool {
+	switch scope := v.hints.getScope(v.isLossy); {
+	case v.isLossy && scope == wire.ScopeAllPaths:
+		return v.logOdds <= -hintedLogOdds
+	case v.isLossy:
+		return v.logOdds <= cleanLogOdds
+	case scope != wire.ScopeFewPaths && !needsOwnGap:
+		return v.logOdds >= hintedLogOdds
 	}
+	return hasGap && v.logOdds >= lossyLogOdds
 }
 
-// hasLossIncident reports whether a related path has just proved lossy. Faults rarely hit one path
-// alone, so further gaps are then more likely the same fault than background loss.
-func (l *Link) hasLossIncident(now time.Duration) bool {
-	if l.profile.Backbone {
-		return now-l.monitor.lossIncidentAt.load() < incidentDuration
-	}
-	return slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.loss.verdictAt < incidentDuration })
-}
-
-// addInboundSamples pools what has arrived since the last acknowledgement, and adds the result to ack.
-func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ack) {
-	state := &received.inbound.loss
-	samples := countLossSamples(received.inbound.pooledAck, *ack)
-	received.inbound.pooledAck = *ack
-	if received.lastAck.IsReverseNarrow || ack.IsOverflowing {
-		samples = lossSamples{}
-	}
-	l.detectBurst(now, received, samples)
-	state.setScope(now, state.addPooledSamples(now, &l.getPools(received).inbound, samples, l.getIdleThreshold(now, state)))
-	state.expireVerdict(now)
-	ack.LossScope, ack.RequestsTest = state.scope, state.requestedAt == now
-	if state.verdictAt == now {
-		received.loss.requestTest(now)
-		l.recordLossIncident(now, state)
+// expire is for a path that may get no retests, so that no samples would end its verdict.
+func (v *lossVerdict) expire(now time.Duration) {
+	if v.isLossy && now-v.lastGapAt > lossMemory {
+		*v = lossVerdict{}
 	}
 }
-
-func (l *Link) getIdleThreshold(now time.Duration, state *pathLoss) verdictThreshold {
-	switch {
-	case state.sweep.isUndecided():
-		return verdictThreshold{gapCount: 1}
-	case l.hasLossIncident(now):
-		return verdictThreshold{gapCount: minVerdictGaps}
-	}
-	return verdictThreshold{minVerdictGaps, verdictConfidence}
-}
-
-// getOutboundThreshold needs more evidence where a wrong verdict would move calls.
-func (l *Link) getOutboundThreshold(now time.Duration, p *path) verdictThreshold {
-	isUnderTest := func(other *path) bool {
-		state := &other.loss
-		return other != p && !l.isLossy(other) && !state.hasRepeatedGaps() && l.delivers(other) && (state.round.probeCount > 0 || other.awaitsRound())
-	}
-	state := &p.loss
-	threshold := l.getIdleThreshold(now, &state.pathLoss)
-	switch {
-	case !p.carriesExpedited(now), state.sweep.isPending && !state.isIncumbent:
-	case state.sweep.isPending && state.scope == wire.LossOnAllPaths:
-		threshold = verdictThreshold{gapCount: minVerdictGaps}
-	case threshold.confidence < incumbentConfidence:
-		threshold = verdictThreshold{minVerdictGaps, incumbentConfidence}
-	case state.isSuspect() && state.contrary.getRate() < heavyLoss && slices.ContainsFunc(l.paths, isUnderTest):
-		threshold.confidence = deferredConfidence
-	}
-	return threshold
-}
-
-func (d *lossDetector) isSuspect() bool { return !d.isLossy && d.contrary.getExcess() >= suspectExcess }
-
-func (d *lossDetector) hasRepeatedGaps() bool { return !d.isLossy && d.contrary.gapCount >= 2 }

@@ -20,11 +20,11 @@ type Monitor struct {
 	falseAlarmCount atomic.Uint64
 	// These are when a healthy path to a PoP, or to an edge, last lost consecutive datagrams.
 	backboneBurstAt, accessBurstAt atomicTime
-	// lossIncidentAt is when the node last learned of a lossy backbone path.
-	lossIncidentAt atomicTime
+	// backgroundLossAt is when a backbone path that is certainly clean last had a gap.
+	backgroundLossAt atomicTime
 	// narrowAt is when a backbone path last turned out to be narrow.
-	narrowAt                                                  atomicTime
-	steadyBudget, sweepBudget, speculativeBudget, totalBudget probeBudget
+	narrowAt                 atomicTime
+	steadyBudget, testBudget probeBudget
 
 	mutex sync.Mutex
 }
@@ -38,7 +38,7 @@ type port struct {
 	recoveredAt atomicTime
 	releaseAt   atomicTime
 
-	backbone, access portPools
+	backbone, access portSweeps
 
 	// These are guarded by Monitor.mutex.
 	damper     Damper
@@ -119,7 +119,7 @@ func (l *Link) getBurstTime() *atomicTime {
 	return &l.monitor.accessBurstAt
 }
 
-func (l *Link) getPools(p *path) *portPools {
+func (l *Link) getSweeps(p *path) *portSweeps {
 	if l.profile.Backbone {
 		return &l.monitor.ports[p.provider].backbone
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
@@ -189,4 +190,8 @@ func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, exclud
 		}
 	}
 	return best
+}
+
+func (l *Link) hasExpeditedTraffic(now time.Duration) bool {
+	return slices.ContainsFunc(l.paths, func(p *path) bool { return now-p.lastExpeditedAt < trafficMemory })
 }

@@ -11,22 +11,34 @@ const AckSize = 24
 // MaxAckDuration is where the durations of an Ack saturate. They are in whole milliseconds.
 const MaxAckDuration = 255 * time.Millisecond
 
-// LossScope says how many of the paths of a port, in one direction, are lossy.
+// LossHint says that paths of a port, in one direction, have just become lossy or have recovered.
+type LossHint struct {
+	Scope      LossScope
+	IsRecovery bool
+}
+
+// GetScope returns the scope of a recovery or of its opposite.
+func (h LossHint) GetScope(isRecovery bool) LossScope {
+	if h.IsRecovery != isRecovery {
+		return ScopeFewPaths
+	}
+	return h.Scope
+}
+
+// LossScope says how many paths a LossHint applies to.
 type LossScope uint8
 
+// Scopes. ScopeFewPaths includes none.
 const (
-	// LossOnFewPaths includes none. Each path is judged by its own samples.
-	LossOnFewPaths LossScope = iota
-	// LossOnManyPaths makes a path lossy with its first loss, unless it has passed a test.
-	LossOnManyPaths
-	// LossOnAllPaths means that no path has passed a test, so untested ones count as lossy too.
-	LossOnAllPaths
+	ScopeFewPaths LossScope = iota
+	ScopeManyPaths
+	ScopeAllPaths
 )
 
 const (
 	ackFlagsOffset     = 21
 	ackScopeMask       = 3
-	ackRequestsTest    = 4
+	ackIsRecovery      = 4
 	ackIsReverseNarrow = 8
 	ackIsPortDown      = 16
 	ackIsOverflowing   = 32
@@ -51,10 +63,8 @@ type Ack struct {
 	FullSizeAge uint8
 	// GapCount counts the gaps that LostCount sums.
 	GapCount uint8
-	// LossScope describes all paths into the receiver's port, which no one sender can observe.
-	LossScope LossScope
-	// RequestsTest asks for a loss test, because another path into that port is lossy.
-	RequestsTest bool
+	// LossHint describes all paths into the receiver's port, which no one sender can observe.
+	LossHint LossHint
 	// IsReverseNarrow says that the gaps of the opposite path are lost full-size probes.
 	IsReverseNarrow bool
 	// IsPortDown tells an edge that the PoP's port on Provider has failed. An idle edge would
@@ -79,10 +89,10 @@ func (a Ack) Encode(value []byte) {
 	binary.BigEndian.PutUint32(value[9:], a.DatagramCount)
 	binary.BigEndian.PutUint32(value[13:], a.ByteCount)
 	binary.BigEndian.PutUint16(value[17:], a.LostCount)
-	value[19], value[20], value[ackFlagsOffset] = a.FullSizeAge, a.GapCount, byte(a.LossScope)
+	value[19], value[20], value[ackFlagsOffset] = a.FullSizeAge, a.GapCount, byte(a.LossHint.Scope)
 	value[22], value[23] = byte(min(a.Lateness, MaxAckDuration).Milliseconds()), byte(min(a.Backlog, MaxAckDuration).Milliseconds())
-	if a.RequestsTest {
-		value[ackFlagsOffset] |= ackRequestsTest
+	if a.LossHint.IsRecovery {
+		value[ackFlagsOffset] |= ackIsRecovery
 	}
 	if a.IsReverseNarrow {
 		value[ackFlagsOffset] |= ackIsReverseNarrow
@@ -112,8 +122,7 @@ func ParseAck(value []byte) (Ack, bool) {
 		LostCount:       binary.BigEndian.Uint16(value[17:]),
 		FullSizeAge:     value[19],
 		GapCount:        value[20],
-		LossScope:       min(LossScope(value[ackFlagsOffset]&ackScopeMask), LossOnAllPaths),
-		RequestsTest:    value[ackFlagsOffset]&ackRequestsTest != 0,
+		LossHint:        LossHint{min(LossScope(value[ackFlagsOffset]&ackScopeMask), ScopeAllPaths), value[ackFlagsOffset]&ackIsRecovery != 0},
 		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
 		IsPortDown:      value[ackFlagsOffset]&ackIsPortDown != 0,
 		IsUninterrupted: value[ackFlagsOffset]&ackIsUninterrupted != 0,
