@@ -34,3 +34,22 @@ Virtual time was no help here: 14 s of 80 PoPs took 205 s, four times as long as
 
 Chaos seed 310 then failed. With fewer probes, a route over a dead link was itself declared failed 5 s late. After a second failure, its
 hold-down runs until 58 s after the first, and so it outlasted the link's and the checker's 60 s. Such a failure no longer counts as a flap of the route.
+
+## The local detour
+
+Waiting 750 ms for a silent peer ([hedging.md](hedging.md)) made the cut worse at first. A log of one PoP's choices showed its own links down
+0.75 s after the cut, and then a second of unconfirmed detours. Reading the code beside it gave two causes:
+
+- A backup over a link known to be down tied with a detour that only lacked a probe's reply, and won by coming first.
+- Many links keep a provider that does not use the cable. A detour over such a link took its fastest provider, a dead one, until the
+  verdict two round trips after the missed probe. A path without calls is now avoided from the missed probe on.
+
+Both went in together, so their separate gains are not known. Each cell is one valid run: the longest voice gap, and the p99 and
+maximum of flows with 2 packets a second.
+
+| Build | With the controller | Without |
+| --- | --- | --- |
+| Before hedging | | 1.6 s; 2.1 s, 2.5 s |
+| Hedging | 1.8 s; 2.1 s, 4.6 s | |
+| The controller acts on missed probes | 1.9 s; 2.1 s, 2.2 s | 2.3 s; 2.6 s, 3.6 s |
+| Both fixes | 1.4 s; 1.6 s, 2.2 s. Again: 1.4 s; 1.6 s, 2.1 s | 1.5 s; 1.6 s, 2.1 s |

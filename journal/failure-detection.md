@@ -1,6 +1,7 @@
 # Failure detection: probes, acknowledgements and heartbeats
 
 The first part chooses what to send. [The second](#second-design-compare-providers-and-time-only-the-peer) replaces how it is judged.
+[hedging.md](hedging.md) then replaces the timeout of a peer, and [the last part](#shortening-a-provider-outage) returns to provider outages.
 
 ## Problem
 
@@ -174,3 +175,35 @@ through bursts, but broke it under 40 ms of jitter on all paths. In virtual time
 An idle path has two samples a second, and jitter that keeps the order raises even the minimum of a busy one. The slow minimum was
 not kept: it would hide a real rise of up to the jitter for minutes. The untried fix is to report each path's jitter, and
 have the planner move calls only for a gain that exceeds it.
+
+## Shortening a provider outage
+
+At 120 PoPs the p50 was 81 ms, and the p99 172 to 274 ms. The worst flows were of two kinds: several hops on the failed provider,
+whose gaps join, and one long hop out of a remote PoP.
+
+I first blamed the second kind on a slow substitute provider, and planned to hedge onto a backup. The solver's routes for all
+14,280 pairs refuted that: a substitute adds 2 ms at p90 and 14 ms at p99. Those PoPs are just far from their heartbeat peers.
+
+Virtual time with lab-like lateness: 12 PoPs, 100 sites, 30 calls, no controller, each provider failing once, five seeds.
+Each row changes the first in one way, unless it says otherwise.
+
+| Design | Packets lost | Gap p50 / p90 / p99, ms | Datagrams/s | Kept |
+| --- | --- | --- | --- | --- |
+| A remote PoP sends its heartbeats to its own sites | 4,414 | 100 / 168 / 234 | 21,200 | yes |
+| Heartbeats only to PoPs, as before | 4,809 | 100 / 190 / 285 | 20,100 | |
+| A margin of 15 ms once another provider has answered | 4,051 | 91 / 150 / 220 | 21,500 | |
+| The same with 5 ms | 3,931 | 90 / 149 / 219 | 21,500 | yes |
+| A margin of 15 ms always | 3,775 | 88 / 149 / 219 | 22,500 | no: it adds probes exactly when nodes are late |
+| A verdict after 22 ms instead of 42 | 4,337 | 100 / 160 / 234 | 21,200 | |
+| Heartbeats every 10 ms | 4,346 | 95 / 160 / 232 | 24,200 | |
+| Ignoring the receiver's read backlog | 4,381 | 100 / 170 / 232 | 21,300 | |
+| 3 missing datagrams also after a burst | 4,401 | 100 / 168 / 234 | 21,400 | |
+| The margin of 5 ms, 22 ms, 10 ms and no backlog together | 3,591 | 84 / 140 / 201 | 25,600 | |
+
+On five other seeds, the margin of 5 ms took 4,355 packets to 3,909, and the p99 from 218 to 200 ms. At first it also shortened the
+timeout of silence, and the onset of jitter then hedged 8 of 12 flows. That timeout keeps the full margin.
+
+Giving up every safety margin at once still leaves a p99 of 201 ms, so on late nodes the timers are not the limit. A hop that loses
+packets for 80 ms hides the packets of the 80 ms before it from the next failed hop. Only a copy made by a transit PoP could
+fill that gap, by sending on two providers or by sending again after the verdict. A transit PoP cannot number a copy, because the
+header is authenticated end to end, so the same copy would cross a hop twice. Neither was built.

@@ -32,3 +32,20 @@ PoP yet; the second, that a confirmation from before the restart was being reuse
 cases and their fixes stayed, but the loss did not move. Printing the egress choice per packet showed
 the cause: nearby PoPs reconnect to a restarted PoP first and advertise it as reachable, so a distant
 ingress built a detour to it while still sealing payloads with the old session.
+
+## Two copies that shared a provider
+
+At 120 PoPs, `trading` had lost 66 to 448 packets in five provider outages. I could not repeat that: 180 flows lost nothing in six
+outages, two of them without a controller. The solver was not the cause either: on the PlanetLab delays none of the 14,280 pairs shared a
+provider, before, during or after an outage. In PoP kills, the flows that the reports list all had the victim as a home PoP, and the
+kill of a transit PoP that few sites use lost no `trading` packet.
+
+A sequence of faults in virtual time found one cause. Without a controller, an outage *during an earlier fault's hold-down* lost 11 to 57
+packets, in all five seeds. The hold-down had moved one copy to a substitute provider or a backup, which can be the other copy's provider.
+
+| Option | Verdict |
+| --- | --- |
+| A byte in the route header with the other copy's providers | Not built. It would also cover two failures at once, but costs every packet a byte, and long routes leave no third provider. |
+| Two-copy classes ignore the hold-down of a provider, and of one of their routes | Built. A flap of one copy costs nothing, so the hold-down protected nothing. Five outages in a row, 1.5 s apart, now lose no packet. |
+
+Whether this caused the five losses is not known. A PoP that dropped its expedited backlog after a stall ([overload.md](overload.md)) would explain them too.
