@@ -29,6 +29,24 @@ func TestRepairIsTheEpochThatLeavesTheFailedPath(t *testing.T) {
 	assert.Equal(t, report.Repair{Ms: report.Distribution{P50: 607, P99: 607, Max: 607}, Epochs: 1}, event.Repair)
 }
 
+// listsByEpoch publishes one list in each epoch.
+type listsByEpoch map[wire.Epoch]wire.SegmentList
+
+func (l listsByEpoch) Contains(epoch wire.Epoch, _ wire.ClassID, list wire.SegmentList) bool {
+	return l[epoch] == list
+}
+
+func (l listsByEpoch) EpochCount() int { return len(l) }
+
+func TestRepairOfASparseFlowIsTheEpochThatReplacedItsList(t *testing.T) {
+	failed, failedDetour, repaired := newPath(0, 0, 2), newPath(0, 0, 1, 2), newPath(1, 0, 2)
+	before, after := evidence.StampRun{Epoch: 1, Segments: failed}, evidence.StampRun{Epoch: 5, Segments: repaired}
+	c := &checker{Input: Input{Epochs: listsByEpoch{1: failed, 2: failedDetour, 3: repaired, 4: repaired, 5: repaired, 6: repaired}}}
+	assert.Equal(t, wire.Epoch(3), c.findRepairEpoch(epochTimes{1: 0, 2: 0, 3: 0, 4: 0, 5: 0, 6: 0}, before, after))
+	assert.Equal(t, wire.Epoch(4), c.findRepairEpoch(epochTimes{1: 0, 4: 0, 5: 0}, before, after), "the PoP skipped epoch 3")
+	assert.Equal(t, wire.Epoch(5), c.findRepairEpoch(epochTimes{1: 0, 2: 0, 5: 0}, before, after), "the PoP skipped epochs 3 and 4")
+}
+
 func TestEnforcementEndsWithTheLastPacketToADeletedSite(t *testing.T) {
 	f := newFixture()
 	f.addEvent(newInterval(10, 30))
