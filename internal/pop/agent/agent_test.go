@@ -73,6 +73,15 @@ func TestOutageReportAndRepairNeedNoRetransmission(t *testing.T) {
 		publish(newTables(1, 2))
 		time.Sleep(oneWayDelay + 10*time.Millisecond)
 		requireState(t, pop, 21, 1, 2)
+
+		// Once the copies end, the leader must not request the failed path again.
+		for start := time.Now(); time.Since(start) < 2*outageRedundancy; {
+			reportCount := cluster.replicas[0].reportCount.Load()
+			pop.changes <- struct{}{}
+			time.Sleep(oneWayDelay + 10*time.Millisecond)
+			require.Greater(t, cluster.replicas[0].reportCount.Load(), reportCount)
+			time.Sleep(minReportInterval)
+		}
 	})
 }
 
