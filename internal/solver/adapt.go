@@ -1,16 +1,24 @@
 package solver
 
+import (
+	"math/rand/v2"
+	"slices"
+)
+
 // diversityTolerance is the delay that a route may gain from alternating its providers.
 var diversityTolerance = tolerance{percent: 1}
+
+// tieTolerance is the difference within which measurements cannot rank two transit PoPs.
+var tieTolerance = tolerance{percent: 1, micros: 125}
 
 // longHopMicros is the delay from which a hop holds enough packets to lengthen an outage.
 const longHopMicros = 10_000
 
-// adaptRoute trades a little delay of the best answer to q for fewer transit PoPs, and for
-// resilience to a provider outage.
+// adaptRoute trades a little delay of the best answer to q for fewer and less crowded transit
+// PoPs, and for resilience to a provider outage.
 func (s *searcher) adaptRoute(class Class, best hopList, q query) hopList {
 	bestCost := s.computeCost(&best)
-	switch list := s.bypassTransit(best, q, bestCost); {
+	switch list := s.spreadTransit(s.bypassTransit(best, q, bestCost), &q, bestCost); {
 	case list.hopCount == 1:
 		return list
 	case class.HasTwoCopies:
@@ -18,6 +26,21 @@ func (s *searcher) adaptRoute(class Class, best hopList, q query) hopList {
 	default:
 		return s.alternateProviders(list, q, bestCost)
 	}
+}
+
+// needsReplacement reports whether a route must go although its delay may be acceptable.
+func (s *searcher) needsReplacement(class Class, p *pair, list *hopList) bool {
+	return s.isObsoleteDetour(class, p, list) || s.blocksSecondCopy(class, p, list)
+}
+
+// isObsoleteDetour reports whether a route with fewer PoPs has become as fast as list. The first path that
+// recovers attracts the traffic of all its neighbors, and hysteresis would keep that there.
+func (s *searcher) isObsoleteDetour(class Class, p *pair, list *hopList) bool {
+	if !p.hasRecovered || class.IsBulk || list.hopCount == 1 {
+		return false
+	}
+	replacement := s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
+	return replacement.hopCount < list.hopCount && tieTolerance.accepts(s.computeCost(&replacement), s.computeCost(list))
 }
 
 // bypassTransit leaves out the longest run of transit PoPs that gains almost nothing. Among many
@@ -39,6 +62,32 @@ func (s *searcher) bypassTransit(list hopList, q query, bestCost cost) hopList {
 			}
 			if adoptionTolerance.accepts(s.computeCost(&shorter), bestCost) {
 				return shorter
+			}
+		}
+	}
+	return list
+}
+
+// spreadTransit replaces each transit PoP with a pseudo-random one of those that tie with it. Each
+// pair draws its own, because no declared capacity says how many packets a host can forward.
+func (s *searcher) spreadTransit(list hopList, q *query, bestCost cost) hopList {
+	random := rand.NewPCG(uint64(s.PoPs[q.source].ID), uint64(s.PoPs[q.target].ID))
+	for index := uint8(1); index < list.hopCount; index++ {
+		from, to, tieCount := int(list.pops[index-1]), int(list.pops[index+1]), uint64(1)
+		slack := min(bestCost+tieTolerance.getMargin(bestCost), q.costLimit-1) - s.computeCost(&list)
+		maxCost := s.pathCosts[s.PathIndex(list.getHop(index-1))] + s.pathCosts[s.PathIndex(list.getHop(index))] + max(slack, 0)
+		original, distances := list, s.getDistancesTo(to)
+		for via, lowerBound := range s.getHopCostsFrom(from) {
+			if lowerBound+distances[via] > maxCost || slices.Contains(original.pops[:list.hopCount+1], uint16(via)) || slices.Contains(q.excludedPoPs, uint16(via)) {
+				continue
+			}
+			inboundProvider, inboundCost := s.selectProvider(from, via, q)
+			outboundProvider, outboundCost := s.selectProvider(via, to, q)
+			if inboundCost+outboundCost > maxCost {
+				continue
+			}
+			if tieCount++; random.Uint64()%tieCount == 0 {
+				list.pops[index], list.providers[index-1], list.providers[index] = uint16(via), uint8(inboundProvider), uint8(outboundProvider)
 			}
 		}
 	}

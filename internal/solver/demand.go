@@ -15,6 +15,8 @@ type pair struct {
 	shortestCost   cost
 	// tolerance is how much slower than the best route the flows of a latency class may stay.
 	tolerance tolerance
+	// hasRecovered is set just after the reason for a detour may have ended.
+	hasRecovered bool
 }
 
 // getCostLimit excludes routes with more degraded or drained elements than the pair needs.
@@ -58,7 +60,7 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 	}
 	result.allocations = make([]allocation, 0, len(previous.Routes))
 	for _, installed := range previous.Routes {
-		if list := s.decodeList(installed.Segments); s.computeCost(&list) < p.getCostLimit() && !s.blocksSecondCopy(class, p, &list) {
+		if list := s.decodeList(installed.Segments); s.computeCost(&list) < p.getCostLimit() && !s.needsReplacement(class, p, &list) {
 			result.allocations = append(result.allocations,
 				allocation{list: list, secondCopy: s.decodeList(installed.SecondCopy), previousBps: float64(installed.PlannedBps)})
 		}

@@ -25,14 +25,15 @@ func (n *network) newDisjointQuery(first *hopList) query {
 
 // keepOrFindRoute returns previous if it satisfies q and no answer is much better.
 func (s *searcher) keepOrFindRoute(previous hopList, q query) hopList {
-	previousCost := infiniteCost
 	if s.satisfies(&previous, &q) {
-		previousCost = s.computeCost(&previous)
 		// Only a route below this limit can replace previous, and the limit prunes the search.
-		q.costLimit = previousCost - max(previousCost.getDelay()*standbyTolerance.percent/100, standbyTolerance.micros)
+		previousCost := s.computeCost(&previous)
+		q.costLimit = previousCost - standbyTolerance.getMargin(previousCost)
+	} else {
+		previous = hopList{}
 	}
-	if list, _ := s.findRoute(&q); !list.isEmpty() || previousCost == infiniteCost {
-		return list
+	if list, _ := s.findRoute(&q); !list.isEmpty() {
+		return s.spreadTransit(list, &q, s.computeCost(&list))
 	}
 	return previous
 }

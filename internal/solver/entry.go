@@ -132,7 +132,7 @@ func (s *searcher) buildIdleRoute(class Class, p *pair, previous []route.Route) 
 	if class.IsBulk {
 		a.list = s.selectIdleBulkRoute(p, a.list)
 		built.LimitBps = selectLimit(0, s.computeIdleHeadroom(&a.list), installed.LimitBps)
-	} else if !idleTolerance.accepts(s.computeCost(&a.list), p.shortestCost) || s.blocksSecondCopy(class, p, &a.list) {
+	} else if !idleTolerance.accepts(s.computeCost(&a.list), p.shortestCost) || s.needsReplacement(class, p, &a.list) {
 		a.list = s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
 	}
 	built.Segments = s.encodeList(&a.list)

@@ -27,7 +27,11 @@ func (c cost) getNextMultiple(unit cost) cost { return min((c/unit+1)*unit, infi
 type tolerance struct{ percent, micros cost }
 
 func (t tolerance) accepts(actual, best cost) bool {
-	return actual < infiniteCost && actual-best <= max(best.getDelay()*t.percent/100, t.micros)
+	return actual < infiniteCost && actual-best <= t.getMargin(best)
+}
+
+func (t tolerance) getMargin(best cost) cost {
+	return max(best.getDelay()*t.percent/100, t.micros)
 }
 
 // hopList is a route in terms of PoP indexes. Hop i leads from pops[i] to pops[i+1] on

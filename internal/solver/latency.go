@@ -10,6 +10,8 @@ var (
 	adoptionTolerance = tolerance{percent: 2, micros: 250}
 	// idleTolerance is wider because an idle path has few delay samples, and so more noise.
 	idleTolerance = tolerance{percent: 8, micros: 800}
+	// unfilteredTolerance accepts any delay, but no further degraded or drained element.
+	unfilteredTolerance = tolerance{micros: degradedCost / 2}
 )
 
 const (

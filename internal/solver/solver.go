@@ -174,10 +174,17 @@ func (s *searcher) newPair(source, target int) pair {
 	if source != target {
 		p.shortest, p.shortestCost = s.findRoute(&query{source: source, target: target, costLimit: infiniteCost})
 	}
+	if p.shortest.isEmpty() {
+		return p
+	}
+	p.hasRecovered = s.Path(source, target, int(s.bestProviders[source*s.popCount+target])).HasRecovered
 	for index := range p.shortest.hopCount {
 		if s.Path(p.shortest.getHop(index)).HasRecovered {
-			p.tolerance = adoptionTolerance
+			p.tolerance, p.hasRecovered = adoptionTolerance, true
 		}
+	}
+	if s.HasUnfilteredDelays {
+		p.tolerance, p.hasRecovered = unfilteredTolerance, false
 	}
 	return p
 }

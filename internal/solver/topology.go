@@ -58,6 +58,8 @@ type Topology struct {
 	ProviderCount int
 	// Paths is indexed by PathIndex.
 	Paths []Path
+	// HasUnfilteredDelays marks delays from so few reports that they are no reason to leave a route.
+	HasUnfilteredDelays bool
 }
 
 // NewTopology returns a topology in which every path is down.

@@ -17,9 +17,12 @@ import (
 // working paths changes, is applied afterwards, to all paths at once.
 
 const (
-	driftTimeConstant = 5 * time.Second
-	// maxDriftStepMicros bounds what one jump of the fit adds to the drift estimate.
-	maxDriftStepMicros = 200
+	// These are standard deviations: of a fit between hosts without lateness, whose reports differ in age, of
+	// an unknown clock's drift, and of the change in drift in one second.
+	fitErrorMicros, unknownDriftPPM, driftWanderPPM = 100, 70, 1
+	// A step beyond jumpDeviations is a jump of the offset. It adds jumpDriftPPM to the error of the drift.
+	jumpDeviations, jumpDriftPPM = 3, 30
+	maxDriftPPM                  = 200
 	// maxFitStepMicros is the jump beyond which two fits cannot describe the same clock.
 	maxFitStepMicros = 1e6
 )
@@ -29,6 +32,8 @@ type clockState struct {
 	fittedAt     time.Time
 	offsetMicros uint32
 	driftPPM     float64
+	// These describe the errors of offsetMicros and driftPPM.
+	offsetVariance, covariance, driftVariance float64
 	// correctionMicros is the fitted offset less the offset of the filters' frame.
 	correctionMicros float64
 	// publishedCorrectionMicros follows correctionMicros with a dead band.
@@ -45,12 +50,16 @@ func (c *clockState) predictOffset(now time.Time) uint32 {
 	return c.offsetMicros + uint32(int64(math.Round(c.driftPPM*now.Sub(c.fittedAt).Seconds())))
 }
 
-// update is an alpha-beta tracker: what the drift does not explain goes into the correction.
-func (c *clockState) update(bootID, offsetMicros uint32, now time.Time) {
-	step := float64(int32(offsetMicros - c.predictOffset(now)))
-	if c.hasFit(bootID) && math.Abs(step) < maxFitStepMicros {
+// update is a Kalman filter. A host that is late in one direction looks like a clock that has moved,
+// so latenessMicros counts as error of the fit. What the drift does not explain goes into the correction.
+func (c *clockState) update(bootID, offsetMicros uint32, latenessMicros float64, now time.Time) {
+	predicted, fitVariance := c.predictOffset(now), fitErrorMicros*fitErrorMicros+latenessMicros*latenessMicros
+	if step := float64(int32(offsetMicros - predicted)); c.hasFit(bootID) && math.Abs(step) < maxFitStepMicros {
+		step = math.Round(c.filterStep(step, fitVariance, now.Sub(c.fittedAt).Seconds()))
+		offsetMicros = predicted + uint32(int32(step))
 		c.correctionMicros += step
-		c.driftPPM += min(max(step, -maxDriftStepMicros), maxDriftStepMicros) / max(driftTimeConstant, now.Sub(c.fittedAt)).Seconds()
+	} else {
+		c.offsetVariance, c.covariance, c.driftVariance = fitVariance, 0, unknownDriftPPM*unknownDriftPPM
 	}
 	c.bootID, c.offsetMicros, c.fittedAt = bootID, offsetMicros, now
 	if math.Abs(c.correctionMicros-c.publishedCorrectionMicros) > 2*minDeadBandMicros {
@@ -58,11 +67,29 @@ func (c *clockState) update(bootID, offsetMicros uint32, now time.Time) {
 	}
 }
 
+// filterStep updates the drift and the variances, and returns the part of step that the offset takes.
+func (c *clockState) filterStep(step, fitVariance, seconds float64) float64 {
+	c.offsetVariance += seconds * (2*c.covariance + seconds*c.driftVariance)
+	c.covariance += seconds * c.driftVariance
+	c.driftVariance += seconds * driftWanderPPM * driftWanderPPM
+	stepVariance := c.offsetVariance + fitVariance
+	if step*step > jumpDeviations*jumpDeviations*stepVariance {
+		c.offsetVariance, c.covariance, c.driftVariance = fitVariance, 0, c.driftVariance+jumpDriftPPM*jumpDriftPPM
+		return step
+	}
+	offsetGain, driftGain := c.offsetVariance/stepVariance, c.covariance/stepVariance
+	c.driftPPM = min(max(c.driftPPM+driftGain*step, -maxDriftPPM), maxDriftPPM)
+	c.offsetVariance, c.covariance, c.driftVariance = offsetGain*fitVariance, driftGain*fitVariance, c.driftVariance-driftGain*c.covariance
+	return offsetGain * step
+}
+
 // observation says that a PoP's offset is that of peer plus differenceMicros, if the fastest paths
 // between the two are symmetric.
 type observation struct {
 	peer             int
 	differenceMicros uint32
+	// excessMicros is how much of their round trip may be queueing.
+	excessMicros uint32
 }
 
 // clockFit is one estimate of all offsets. Each is the median over the PoP's peers, so a minority
@@ -71,7 +98,7 @@ type clockFit struct {
 	observations [][]observation
 	offsets      []uint32
 	isFitted     []bool
-	residuals    []int32
+	estimates    []uint32
 }
 
 func (d *Database) fitClocks(now time.Time) {
@@ -85,27 +112,37 @@ func (d *Database) fitClocks(now time.Time) {
 			if peer := &pop.peers[to]; peer.status.isReachable() && peer.bootID == bootIDs[to] {
 				fastest := peer.findFastestSample()
 				// Two minima make a steadier round trip than the reported one, which follows inbound queues.
-				if other := d.pops[to]; other.isReporting(now) && other.bootID == peer.bootID && other.peers[from].bootID == pop.bootID &&
-					other.peers[from].status.isReachable() {
-					fastest.roundTripMicros = fastest.rawMicros + other.peers[from].findFastestSample().rawMicros
+				if d.hasBothReports(from, to, now) {
+					fastest.roundTripMicros = fastest.rawMicros + d.pops[to].peers[from].findFastestSample().rawMicros
 				}
+				excess := peer.roundTrip.addSample(int32(fastest.roundTripMicros))
 				difference := fastest.rawMicros - uint32(int32(fastest.roundTripMicros)/2)
-				fit.observations[to] = append(fit.observations[to], observation{from, difference})
-				fit.observations[from] = append(fit.observations[from], observation{to, -difference})
+				fit.observations[to] = append(fit.observations[to], observation{from, difference, excess})
+				fit.observations[from] = append(fit.observations[from], observation{to, -difference, excess})
 			}
 		}
 	}
-	// A root with a previous fit keeps the offsets of its component comparable over time.
-	for _, needsFit := range [...]bool{true, false} {
-		for root, pop := range d.pops {
-			if !fit.isFitted[root] && len(fit.observations[root]) > 0 && pop.clock.hasFit(bootIDs[root]) == needsFit {
-				fit.fitComponent(root, pop.clock.predictOffset(now))
+	for root := range d.pops {
+		if fit.isFitted[root] || len(fit.observations[root]) == 0 {
+			continue
+		}
+		// The median of the previous fits keeps the offsets of a component comparable over time.
+		members := fit.fitComponent(root)
+		var shifts []uint32
+		for _, member := range members {
+			if clock := &d.pops[member].clock; clock.hasFit(bootIDs[member]) {
+				shifts = append(shifts, clock.predictOffset(now)-fit.offsets[member])
 			}
+		}
+		shift := computeWrappingMedian(shifts)
+		for _, member := range members {
+			fit.offsets[member] += shift
 		}
 	}
 	for index, pop := range d.pops {
 		if fit.isFitted[index] {
-			pop.clock.update(bootIDs[index], fit.offsets[index], now)
+			pop.lateness.update(fit.observations[index], now)
+			pop.clock.update(bootIDs[index], fit.offsets[index], pop.lateness.peakMicros, now)
 		}
 	}
 }
@@ -137,10 +174,10 @@ func (p *peerState) findFastestSample() delaySample {
 }
 
 // fitComponent assigns offsets in breadth-first order, and then refines them with all peers known.
-func (f *clockFit) fitComponent(root int, rootOffset uint32) {
+func (f *clockFit) fitComponent(root int) (members []int) {
 	const sweepCount = 2
 	f.isFitted[root] = true
-	members := []int{root}
+	members = []int{root}
 	for head := 0; head < len(members); head++ {
 		for _, next := range f.observations[members[head]] {
 			if !f.isFitted[next.peer] {
@@ -154,27 +191,29 @@ func (f *clockFit) fitComponent(root int, rootOffset uint32) {
 			f.offsets[pop] = f.computeMedianOffset(pop)
 		}
 	}
-	shift := rootOffset - f.offsets[root]
-	for _, pop := range members {
-		f.offsets[pop] += shift
-	}
+	return members
 }
 
-// computeMedianOffset requires a fitted peer. It sorts differences, because offsets wrap.
+// computeMedianOffset requires a fitted peer.
 func (f *clockFit) computeMedianOffset(pop int) uint32 {
-	var reference uint32
-	f.residuals = f.residuals[:0]
+	f.estimates = f.estimates[:0]
 	for _, o := range f.observations[pop] {
-		if !f.isFitted[o.peer] {
-			continue
+		if f.isFitted[o.peer] {
+			f.estimates = append(f.estimates, f.offsets[o.peer]+o.differenceMicros)
 		}
-		estimate := f.offsets[o.peer] + o.differenceMicros
-		if len(f.residuals) == 0 {
-			reference = estimate
-		}
-		f.residuals = append(f.residuals, int32(estimate-reference))
 	}
-	slices.Sort(f.residuals)
-	count := len(f.residuals)
-	return reference + uint32((int64(f.residuals[(count-1)/2])+int64(f.residuals[count/2]))/2)
+	return computeWrappingMedian(f.estimates)
+}
+
+// computeWrappingMedian sorts offsets, which wrap, by their difference from the first. It returns 0 for none.
+func computeWrappingMedian(offsets []uint32) uint32 {
+	if len(offsets) == 0 {
+		return 0
+	}
+	origin := offsets[0] - 1<<31
+	for index := range offsets {
+		offsets[index] -= origin
+	}
+	slices.Sort(offsets)
+	return origin + uint32((uint64(offsets[(len(offsets)-1)/2])+uint64(offsets[len(offsets)/2]))/2)
 }

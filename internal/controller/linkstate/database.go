@@ -19,6 +19,8 @@ type Database struct {
 	declared *solver.Topology
 	// pops is parallel to declared.PoPs.
 	pops []*popState
+	// filteringSince is the time of the first topology.
+	filteringSince time.Time
 }
 
 type popState struct {
@@ -30,8 +32,9 @@ type popState struct {
 	ports     [wire.MaxProviders]portState
 	portLoads [wire.MaxProviders]struct{ sentBps, receivedBps uint64 }
 	// peers holds the outbound paths, by PoP index.
-	peers []peerState
-	clock clockState
+	peers    []peerState
+	clock    clockState
+	lateness lateness
 }
 
 type portState struct {
@@ -43,6 +46,7 @@ type peerState struct {
 	bootID uint32
 	// These are when a path to the peer last came up and went down.
 	recoveredAt, failedAt time.Time
+	roundTrip             roundTripFilter
 	// hasNewSamples is set until the delay filters have seen the samples of the latest report.
 	hasNewSamples bool
 	// Unless isListed in the sender's report, the paths have the receiverStates of the receiver's.
@@ -137,6 +141,15 @@ func (d *Database) IsComplete(now time.Time) bool {
 }
 
 func (p *popState) isReporting(now time.Time) bool { return now.Sub(p.reportedAt) < ReportTimeout }
+
+// hasBothReports reports whether two PoPs have reported working paths to each other, on the same two clocks.
+func (d *Database) hasBothReports(from, to int, now time.Time) bool {
+	hasReport := func(from, to int) bool {
+		peer := &d.pops[from].peers[to]
+		return d.pops[from].isReporting(now) && peer.status.isReachable() && peer.bootID == d.pops[to].bootID
+	}
+	return hasReport(from, to) && hasReport(to, from)
+}
 
 // findPoP returns -1 for a PoP that is not configured.
 func (d *Database) findPoP(id uint32) int {

@@ -1,6 +1,8 @@
 package linkstate
 
 import (
+	"math"
+
 	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -26,9 +28,11 @@ const (
 type delayFilter struct {
 	publishedMicros float32
 	// minima holds the current and the previous window.
-	minima                    [2]float32
-	lastMicros, noiseMicros   float32
-	riseMinimum               float32
+	minima                  [2]float32
+	lastMicros, noiseMicros float32
+	riseMinimum             float32
+	// sampleMicros is the latest sample. lastMicros is the same without an ignored rise.
+	sampleMicros              float32
 	windowSamples, riseLength uint8
 	isValid                   bool
 }
@@ -38,6 +42,7 @@ func (f *delayFilter) addSample(micros, excessMicros float32) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
 	}
+	f.sampleMicros = micros
 	// Otherwise whichever path has the traffic would look slowest, and calls would take turns on them.
 	if base := min(f.minima[0], f.minima[1]); micros <= base+excessMicros {
 		micros = min(micros, base)
@@ -66,6 +71,43 @@ func (f *delayFilter) addSample(micros, excessMicros float32) {
 	if max(base-f.publishedMicros, f.publishedMicros-base) > max(minDeadBandMicros, base*deadBandFraction, f.noiseMicros/2) {
 		f.publishedMicros = base
 	}
+}
+
+// preserveRoundTrips keeps the published delays of a pair from adding up to less than any of its recent
+// round trips. The two directions hold minima of different ages, so each would otherwise keep the low
+// side of every error of the frame. Which of them is wrong is unknown, so both rise.
+func (d *Database) preserveRoundTrips() {
+	for from, pop := range d.pops {
+		for to := range from {
+			outbound, inbound := &pop.peers[to], &d.pops[to].peers[from]
+			outboundMicros, inboundMicros := outbound.getLeastDelay(), inbound.getLeastDelay()
+			roundTripMicros := float32(min(outbound.roundTrip.leastMicros, inbound.roundTrip.leastMicros)) - minDeadBandMicros
+			if outboundMicros+inboundMicros < roundTripMicros {
+				outbound.raiseDelays(roundTripMicros - inboundMicros)
+				inbound.raiseDelays(roundTripMicros - outboundMicros)
+			}
+		}
+	}
+}
+
+// raiseDelays makes each path at least as slow as floorMicros, unless its latest sample is faster.
+func (p *peerState) raiseDelays(floorMicros float32) {
+	for provider := range p.filters {
+		f := &p.filters[provider]
+		floor := min(floorMicros, f.sampleMicros)
+		f.publishedMicros, f.minima = max(f.publishedMicros, floor), [2]float32{max(f.minima[0], floor), max(f.minima[1], floor)}
+	}
+}
+
+// getLeastDelay returns the published delay of the fastest provider in the filters' frame, or infinity.
+func (p *peerState) getLeastDelay() float32 {
+	least := float32(math.Inf(1))
+	for provider := range p.filters {
+		if filter := &p.filters[provider]; filter.isValid {
+			least = min(least, filter.publishedMicros)
+		}
+	}
+	return least
 }
 
 // filterDelays skips samples that were taken with another boot of either clock than the fitted one.

@@ -1,6 +1,7 @@
 package linkstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,13 +15,21 @@ const portConfirmationTime = 2500 * time.Millisecond
 // recoveryTime lets the delay of a path that has come up settle: a starting PoP's first samples are high.
 const recoveryTime = 2 * time.Second
 
+// warmUpTime gives a new leader more samples than its predecessor needed to believe a rise.
+const warmUpTime = 1400 * time.Millisecond
+
 // BuildTopology filters the samples that arrived since the last call, and returns a new topology.
 func (d *Database) BuildTopology(now time.Time) *solver.Topology {
+	d.filteringSince = cmp.Or(d.filteringSince, now)
 	topology := &solver.Topology{
-		PoPs:          slices.Clone(d.declared.PoPs),
-		ProviderCount: d.declared.ProviderCount,
-		Paths:         slices.Clone(d.declared.Paths),
+		PoPs:                slices.Clone(d.declared.PoPs),
+		ProviderCount:       d.declared.ProviderCount,
+		Paths:               slices.Clone(d.declared.Paths),
+		HasUnfilteredDelays: now.Sub(d.filteringSince) < warmUpTime,
 	}
+	d.fitClocks(now)
+	d.filterDelays()
+	d.preserveRoundTrips()
 	hasWideFailure := d.hasWideFailure(now)
 	for index, state := range d.pops {
 		pop := &topology.PoPs[index]
@@ -32,8 +41,6 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 			lowerCapacity(&pop.Ports[provider].InboundBps, port.measuredInboundBps)
 		}
 	}
-	d.fitClocks(now)
-	d.filterDelays()
 	d.setReportedStates(topology, now)
 	if hasWideFailure {
 		d.anticipateVerdicts(topology, now)
