@@ -26,7 +26,7 @@ type Path struct {
 	State       PathState
 	// Suspect is like PoP.Suspect.
 	Suspect bool
-	// HasRecovered marks a path that has just come up.
+	// HasRecovered marks a path that has just come up, or become much faster.
 	HasRecovered bool
 }
 

@@ -44,7 +44,7 @@ type portState struct {
 
 type peerState struct {
 	bootID uint32
-	// These are when a path to the peer last came up and went down.
+	// These are when a path to the peer last came up or became much faster, and when one last went down.
 	recoveredAt, failedAt time.Time
 	roundTrip             roundTripFilter
 	// hasNewSamples is set until the delay filters have seen the samples of the latest report.

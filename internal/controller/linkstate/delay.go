@@ -2,6 +2,7 @@ package linkstate
 
 import (
 	"math"
+	"time"
 
 	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
@@ -37,8 +38,9 @@ type delayFilter struct {
 	isValid                   bool
 }
 
-// addSample takes a delay that jitter and queues may have raised by up to excessMicros.
-func (f *delayFilter) addSample(micros, excessMicros float32) {
+// addSample takes a delay that jitter and queues may have raised by up to excessMicros. It reports
+// whether the base delay has stepped down, by more than noise can explain.
+func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
 	}
@@ -48,6 +50,7 @@ func (f *delayFilter) addSample(micros, excessMicros float32) {
 		micros = min(micros, base)
 	}
 	band := noiseFactor*f.noiseMicros + minDeadBandMicros
+	hasFallen = f.publishedMicros-micros-band > stepMicros
 	// Clipping keeps a real step from passing for noise.
 	f.noiseMicros += (min(max(micros-f.lastMicros, f.lastMicros-micros), band+4*minDeadBandMicros) - f.noiseMicros) / (2 * windowSampleCount)
 	f.lastMicros = micros
@@ -71,6 +74,7 @@ func (f *delayFilter) addSample(micros, excessMicros float32) {
 	if max(base-f.publishedMicros, f.publishedMicros-base) > max(minDeadBandMicros, base*deadBandFraction, f.noiseMicros/2) {
 		f.publishedMicros = base
 	}
+	return hasFallen
 }
 
 // preserveRoundTrips keeps the published delays of a pair from adding up to less than any of its recent
@@ -111,7 +115,7 @@ func (p *peerState) getLeastDelay() float32 {
 }
 
 // filterDelays skips samples that were taken with another boot of either clock than the fitted one.
-func (d *Database) filterDelays() {
+func (d *Database) filterDelays(now time.Time) {
 	for from, pop := range d.pops {
 		if !pop.clock.hasFit(pop.bootID) {
 			continue
@@ -126,8 +130,8 @@ func (d *Database) filterDelays() {
 			for provider, sample := range peer.samples[:d.declared.ProviderCount] {
 				if peer.status.states[provider] == solver.PathDown {
 					peer.filters[provider].isValid = false // It may return on another fiber.
-				} else {
-					peer.filters[provider].addSample(float32(int32(sample.rawMicros-difference)), d.boundExcessDelay(from, to, provider))
+				} else if peer.filters[provider].addSample(float32(int32(sample.rawMicros-difference)), d.boundExcessDelay(from, to, provider)) {
+					peer.recoveredAt = now
 				}
 			}
 		}

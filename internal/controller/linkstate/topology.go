@@ -28,7 +28,7 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 		HasUnfilteredDelays: now.Sub(d.filteringSince) < warmUpTime,
 	}
 	d.fitClocks(now)
-	d.filterDelays()
+	d.filterDelays(now)
 	d.preserveRoundTrips()
 	hasWideFailure := d.hasWideFailure(now)
 	for index, state := range d.pops {

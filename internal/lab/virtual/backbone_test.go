@@ -44,14 +44,16 @@ var logger = slog.New(slog.DiscardHandler)
 // backbone is a cluster whose controller is the planner alone. PoP and site IDs are their indexes
 // in the underlay plus one.
 type backbone struct {
-	t       *testing.T
-	options backboneOptions
-	random  *rand.Rand
-	network *network
-	planner *planner.Planner
-	pops    []*popProcess
-	sites   []*siteProcess
-	flows   []*flow
+	t          *testing.T
+	options    backboneOptions
+	random     *rand.Rand
+	network    *network
+	planner    *planner.Planner
+	term       uint32
+	stopLeader func()
+	pops       []*popProcess
+	sites      []*siteProcess
+	flows      []*flow
 	// isHeadless cuts every PoP off from the planner.
 	isHeadless atomic.Bool
 
@@ -148,13 +150,30 @@ func (b *backbone) startTask(task func(context.Context) error) (stop func()) {
 func (b *backbone) start() {
 	b.createObjects()
 	b.planner.ApplyConfig(b.buildFullUpdate())
-	b.startTask(func(ctx context.Context) error { return b.planner.Run(ctx, 0, 1, b.publishTables) })
+	b.electLeader()
 	for index := range b.pops {
 		b.startPoP(index)
 	}
 	for index := range b.sites {
 		b.startEdge(index)
 	}
+}
+
+// electLeader starts a new term, which knows only the installed routes.
+func (b *backbone) electLeader() {
+	if b.stopLeader != nil {
+		b.stopLeader()
+		time.Sleep(electionDuration)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, process := range b.pops {
+		if process.storedRoutes != nil {
+			b.planner.HandleInstalledTable(process.storedRoutes)
+		}
+	}
+	b.term++
+	b.stopLeader = b.startTask(func(ctx context.Context) error { return b.planner.Run(ctx, 0, b.term, b.publishTables) })
 }
 
 func (b *backbone) newIdentity() (*ecdh.PrivateKey, *v1.Identity) {

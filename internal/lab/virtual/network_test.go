@@ -43,6 +43,8 @@ type network struct {
 	isReordering atomic.Bool
 	// observe, if set, sees each datagram that is delivered.
 	observe func(memnet.Datagram)
+	// getHostDelay, if set, delays each datagram between two PoPs outside their timestamps.
+	getHostDelay func(source, destination int) time.Duration
 }
 
 type linkID struct {
@@ -158,6 +160,9 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 		return false
 	}
 	datagram.Delay = conditions.Delay + time.Duration(n.random.Float64()*float64(conditions.Jitter))
+	if n.getHostDelay != nil && total == &n.backboneTotal {
+		datagram.Delay += n.getHostDelay(source.Index, destination.Index)
+	}
 	if n.queues != nil && total == &n.backboneTotal {
 		n.carryThroughQueues(*datagram, queueKey{source.Index, destination.Index, provider}, conditions.CapacityMbps)
 		return false
