@@ -26,8 +26,8 @@ const (
 
 	scanInterval = 2 * time.Second
 	// retryInterval is the least time between two collapses of a region. The runtime splits a huge page
-	// whenever it releases a part of it.
-	retryInterval = 30 * time.Second
+	// whenever it releases a part of it. That is rare, and even a needless collapse interrupts other cores.
+	retryInterval = 5 * time.Minute
 )
 
 // Run collapses dense regions until ctx ends. It returns at once unless huge pages are in madvise mode.
