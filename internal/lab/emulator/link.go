@@ -41,9 +41,6 @@ type port struct {
 
 // link is one direction between two endpoints on one provider.
 type link struct {
-	id linkID
-	// next is in the same bucket of the linkTable.
-	next                *link
 	source, destination underlay.Endpoint
 	provider            int
 	// sourcePort and destinationPort are nil unless the link is a PoP-to-PoP path.
@@ -62,13 +59,6 @@ type link struct {
 }
 
 func (l *link) isPath() bool { return l.sourcePort != nil }
-
-func (l *link) getFirstStage() int {
-	if l.isPath() {
-		return stagePropagation
-	}
-	return stageDelivery
-}
 
 func (l *link) applyState(state *underlay.State) {
 	l.state, l.conditions = state, state.GetLink(l.source, l.destination, l.provider)

@@ -1,12 +1,12 @@
 package emulator
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/underlay"
-	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/udpio/mmsg"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -19,116 +19,61 @@ const (
 	stageCount
 )
 
-// prefetchGroupSize exceeds the number of cache misses that a core has in flight.
-const prefetchGroupSize = 64
-
 // pipeline is the part of a shard that performs no I/O: its links and their datagrams in flight.
 type pipeline struct {
 	emulator *Emulator
-	// linkTable is filled on first use.
-	linkTable
-	arrivals []arrival
-	wheels   [stageCount]timingWheel
-	pool     datagramPool
+	// links is keyed by the advertised IP addresses of both ends, and filled on first use.
+	links  map[uint64]*link
+	wheels [stageCount]timingWheel
+	pool   datagramPool
 }
 
 func (p *pipeline) initialize(emulator *Emulator, now time.Duration) {
-	p.emulator, p.buckets = emulator, make([]*link, 1)
+	p.emulator, p.links = emulator, map[uint64]*link{}
 	for stage := range p.wheels {
 		p.wheels[stage].cursor = now.Truncate(slotWidth)
 	}
 }
 
-// arrival is a datagram or train that has reached the advertised port with portIndex.
-type arrival struct {
-	linkID                           linkID
-	source, destination              underlay.Endpoint
-	provider, portIndex, segmentSize int
-	data                             []byte
-	entryTime                        time.Duration
-}
-
-func (a *arrival) isOnPath() bool {
-	return a.source.Kind == underlay.KindPoP && a.destination.Kind == underlay.KindPoP
-}
-
-func (a *arrival) describeDatagram(payload []byte, isDropped bool) *evidence.Datagram {
-	return &evidence.Datagram{
-		Link:    evidence.Link{Source: a.source.Index, Destination: a.destination.Index, Provider: a.provider},
-		Payload: payload, Time: a.entryTime, IsDropped: isDropped,
+// findLink returns nil if either address belongs to no endpoint.
+func (p *pipeline) findLink(sourceAddress, destinationAddress [4]byte) *link {
+	options := &p.emulator.options
+	source, _, hasSource := options.Network.ParseAddress(sourceAddress)
+	destination, provider, hasDestination := options.Network.ParseAddress(destinationAddress)
+	if !hasSource || !hasDestination {
+		return nil
 	}
-}
-
-// addMessage queues message for acceptArrivals, unless either address belongs to no endpoint.
-func (p *pipeline) addMessage(message *mmsg.Message, portIndex int, entryTime time.Duration) {
-	network := p.emulator.options.Network
-	source, _, hasSource := network.ParseAddress(message.Remote.Addr().As4())
-	destination, provider, hasDestination := network.ParseAddress(message.Local.As4())
-	if hasSource && hasDestination {
-		id := newLinkID(p.emulator.options.Plan.GetAdvertisedAddress(source, provider).Addr().As4(), message.Local.As4())
-		added := arrival{id, source, destination, provider, portIndex, max(message.SegmentSize, 1), message.Data, entryTime}
-		p.arrivals = append(p.arrivals, added)
-		prefetch.Value(p.getBucket(added.linkID))
-	}
-}
-
-// acceptArrivals takes in the queued messages.
-func (p *pipeline) acceptArrivals() (datagramCount int) {
-	for group := range slices.Chunk(p.arrivals, prefetchGroupSize) {
-		for depth := range evidence.PrefetchDepth {
-			for index := range group {
-				p.prefetchArrival(depth, &group[index])
-			}
+	sourceAddress = options.Plan.GetAdvertisedAddress(source, provider).Addr().As4()
+	key := uint64(binary.BigEndian.Uint32(sourceAddress[:]))<<32 | uint64(binary.BigEndian.Uint32(destinationAddress[:]))
+	found := p.links[key]
+	if found == nil {
+		found = &link{source: source, destination: destination, provider: provider}
+		found.random.Seed(key, key^uint64(options.Network.Seed))
+		if source.Kind == underlay.KindPoP && destination.Kind == underlay.KindPoP {
+			found.sourcePort = &p.emulator.ports[source.Index][provider]
+			found.destinationPort = &p.emulator.ports[destination.Index][provider]
 		}
-		for index := range group {
-			datagramCount += p.acceptArrival(&group[index])
-		}
+		p.links[key] = found
 	}
-	p.arrivals = p.arrivals[:0]
-	return datagramCount
+	return found
 }
 
-func (p *pipeline) prefetchArrival(depth int, a *arrival) {
-	switch candidate := *p.getBucket(a.linkID); {
-	case depth == 0:
-		prefetch.Value(candidate)
-	case depth == 1 && candidate != nil && candidate.id != a.linkID:
-		prefetch.Value(candidate.next)
-	case depth == 1 && candidate != nil:
-		prefetch.Value(p.wheels[candidate.getFirstStage()].getSlot(a.entryTime + candidate.conditions.Delay))
-	}
-	if a.isOnPath() {
-		prefetch.Value(&p.emulator.ports[a.source.Index][a.provider].outboundMutex)
-		p.emulator.options.Observer.PrefetchDatagram(depth, a.describeDatagram(a.data, false))
-	}
-}
-
-func (p *pipeline) createLink(a *arrival) *link {
-	created := &link{id: a.linkID, source: a.source, destination: a.destination, provider: a.provider}
-	created.random.Seed(uint64(created.id), uint64(created.id)^uint64(p.emulator.options.Network.Seed))
-	if a.isOnPath() {
-		created.sourcePort = &p.emulator.ports[a.source.Index][a.provider]
-		created.destinationPort = &p.emulator.ports[a.destination.Index][a.provider]
-	}
-	p.addLink(created)
-	return created
-}
-
-func (p *pipeline) acceptArrival(a *arrival) (datagramCount int) {
-	link := p.findLink(a.linkID)
+// acceptMessage takes in a datagram or train that reached an advertised port at entryTime.
+func (p *pipeline) acceptMessage(message *mmsg.Message, portIndex int, entryTime time.Duration) (datagramCount int) {
+	link := p.findLink(message.Remote.Addr().As4(), message.Local.As4())
 	if link == nil {
-		link = p.createLink(a)
-	}
-	if state := p.emulator.getState(a.entryTime); state != link.state {
-		link.applyState(state)
-	}
-	if a.portIndex != link.destinationPortIndex { // the site's NAT no longer has this mapping
 		return 0
 	}
-	for payload := range slices.Chunk(a.data, a.segmentSize) {
+	if state := p.emulator.getState(entryTime); state != link.state {
+		link.applyState(state)
+	}
+	if portIndex != link.destinationPortIndex { // the site's NAT no longer has this mapping
+		return 0
+	}
+	for payload := range slices.Chunk(message.Data, max(message.SegmentSize, 1)) {
 		datagramCount++
-		arrivalTime, isCarried := link.admitDatagram(a.entryTime, len(payload)+wire.IPv4Overhead)
-		p.observeDatagram(a, payload, isCarried)
+		arrivalTime, isCarried := link.admitDatagram(entryTime, len(payload)+wire.IPv4Overhead)
+		p.observeDatagram(link, payload, entryTime, isCarried)
 		if !isCarried {
 			continue
 		}
@@ -140,16 +85,19 @@ func (p *pipeline) acceptArrival(a *arrival) (datagramCount int) {
 	return datagramCount
 }
 
-func (p *pipeline) observeDatagram(a *arrival, payload []byte, isCarried bool) {
+func (p *pipeline) observeDatagram(link *link, payload []byte, entryTime time.Duration, isCarried bool) {
 	observer := p.emulator.options.Observer
-	if a.isOnPath() {
-		observer.ObserveDatagram(a.describeDatagram(payload, !isCarried))
+	if link.isPath() {
+		observer.ObserveDatagram(&evidence.Datagram{
+			Link:    evidence.Link{Source: link.source.Index, Destination: link.destination.Index, Provider: link.provider},
+			Payload: payload, Time: entryTime, IsDropped: !isCarried,
+		})
 	}
-	if a.source.Kind == underlay.KindController {
-		observer.ObserveControllerDatagram(a.entryTime, a.source.Index, len(payload), false)
+	if link.source.Kind == underlay.KindController {
+		observer.ObserveControllerDatagram(entryTime, link.source.Index, len(payload), false)
 	}
-	if a.destination.Kind == underlay.KindController && isCarried {
-		observer.ObserveControllerDatagram(a.entryTime, a.destination.Index, len(payload), true)
+	if link.destination.Kind == underlay.KindController && isCarried {
+		observer.ObserveControllerDatagram(entryTime, link.destination.Index, len(payload), true)
 	}
 }
 
@@ -157,7 +105,11 @@ func (p *pipeline) scheduleCopy(link *link, payload []byte, arrivalTime time.Dur
 	clone := p.pool.clonePayload(payload)
 	clone.link, clone.destinationPortMbps = link, link.destinationPortMbps
 	link.corruptPayload(clone.payload)
-	p.scheduleDatagram(clone, link.getFirstStage(), arrivalTime)
+	if link.isPath() {
+		p.scheduleDatagram(clone, stagePropagation, arrivalTime)
+	} else {
+		p.scheduleDatagram(clone, stageDelivery, arrivalTime)
+	}
 }
 
 // scheduleDatagram keeps the order of the link, through jitter and through a decrease of its delay.

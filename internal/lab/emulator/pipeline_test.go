@@ -53,8 +53,7 @@ func (s *simulation) sendDatagram(source, destination underlay.Endpoint, wireSiz
 	plan, payload := s.emulator.options.Plan, s.buffer[:wireSize-wire.IPv4Overhead]
 	binary.BigEndian.PutUint32(payload, uint32(s.sentCount))
 	s.sentCount++
-	defer s.acceptArrivals()
-	s.addMessage(&mmsg.Message{
+	s.acceptMessage(&mmsg.Message{
 		Data: payload, SegmentSize: len(payload),
 		Remote: plan.GetListenAddress(source, 0), Local: plan.GetAdvertisedAddress(destination, 0).Addr(),
 	}, 0, s.now)

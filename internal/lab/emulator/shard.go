@@ -141,23 +141,22 @@ func (s *shard) readSocket(socketIndex int) (messageCount int, err error) {
 		// Receive timestamps are wall-clock time. The bounds contain the effect of a clock step.
 		age := min(max(time.Duration(wallTime-message.ReceiveTime), 0), time.Second)
 		if source, _, _ := s.emulator.options.Network.ParseAddress(message.Remote.Addr().As4()); source.Kind != underlay.KindSiteHost {
-			s.addMessage(message, portIndex, now-age)
+			s.health.ReceivedDatagrams += uint64(s.acceptMessage(message, portIndex, now-age))
 		} else if source.Index < s.plan.HostCount {
-			s.addBundle(source.Index, message.Data, now-age)
+			s.acceptBundle(source.Index, message.Data, now-age)
 		}
 	}
-	s.health.ReceivedDatagrams += uint64(s.acceptArrivals())
 	return len(messages), err
 }
 
-// addBundle treats each frame as a datagram from a socket of its site.
-func (s *shard) addBundle(host int, bundle []byte, entryTime time.Duration) {
+// acceptBundle treats each frame as a datagram from a socket of its site.
+func (s *shard) acceptBundle(host int, bundle []byte, entryTime time.Duration) {
 	for sequence, frame := range underlay.ParseBundle(bundle) {
 		// The kernel counts a dropped bundle as one datagram. The gaps of reordered bundles sum to 0.
 		s.health.SocketDrops += uint64(int32(sequence - s.nextSequences[host]))
 		s.nextSequences[host] = sequence + 1
 		site := s.plan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: frame.Site}, 0)
 		message := mmsg.Message{Data: frame.Payload, SegmentSize: len(frame.Payload), Remote: site, Local: frame.Remote.Addr()}
-		s.addMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime)
+		s.health.ReceivedDatagrams += uint64(s.acceptMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime))
 	}
 }

@@ -60,17 +60,13 @@ func (t *packetTracker) hashIdentity(header wire.RouteHeader, payload []byte) ui
 	}) ^ maphash.Bytes(t.seed, payload[:min(len(payload), wire.DestinationSize)])
 }
 
-func (t *packetTracker) getBucket(key uint64) *trackerBucket {
-	return &t.buckets[key%uint64(len(t.buckets))]
-}
-
 // trackHop checks one hop. It returns the path so far, which is empty after an anomaly, and the
 // time of the first hop.
 func (t *packetTracker) trackHop(datagram *Datagram, header wire.RouteHeader, payload []byte) (wire.SegmentList, time.Duration) {
 	source, destination := ToPoPID(datagram.Source), ToPoPID(datagram.Destination)
 	headerHash := uint32(maphash.Bytes(t.seed, header.ImmutableBytes()))
 	index, key := header.Index(), t.hashIdentity(header, payload)
-	bucket := t.getBucket(key)
+	bucket := &t.buckets[key%uint64(len(t.buckets))]
 	bucket.Lock()
 	defer bucket.Unlock()
 
