@@ -128,6 +128,9 @@ func (e *Emulator) CollectHealth() evidence.EmulatorHealth {
 	var total evidence.EmulatorHealth
 	for _, shard := range e.shards {
 		shard.mutex.Lock()
+		for shard.reclaimDeliveries(); len(shard.deliveries) > 0; shard.reclaimDeliveries() {
+			runtime.Gosched() // Their workers finish without the mutex.
+		}
 		total.Lateness.Merge(&shard.health.Lateness)
 		total.ReceivedDatagrams += shard.health.ReceivedDatagrams
 		total.SocketDrops += shard.health.SocketDrops

@@ -113,6 +113,31 @@ func TestEndpointsSeeAdvertisedAddresses(t *testing.T) {
 	}
 }
 
+func TestUnfinishedDeliveryDelaysOnlyItsOwnLinks(t *testing.T) {
+	emulator := newEmulator(buildOptions(t, 3), 1)
+	require.NoError(t, emulator.openSockets(receiveBufferSize))
+	server, stalled, other := openNode(t, emulator, newPoP(0), 0), openNode(t, emulator, newPoP(1), 0), openNode(t, emulator, newPoP(2), 0)
+	shard, buffers := emulator.shards[0], &workerBuffers{reader: mmsg.NewReader(1, mmsg.MaxMessageSize)}
+	var unfinished *delivery
+	for stalled.sendText("first", server.advertised); unfinished == nil; time.Sleep(time.Millisecond) {
+		_, err := shard.readSockets(buffers.reader)
+		require.NoError(t, err)
+		unfinished = shard.takeDelivery(evidence.ReadClock())
+	}
+	runEmulator(t, emulator)
+	stalled.sendText("second", server.advertised)
+	require.Eventually(t, func() bool {
+		shard.mutex.Lock()
+		defer shard.mutex.Unlock()
+		return len(shard.deferred) == 1
+	}, 30*time.Second, time.Millisecond)
+	other.sendText("other link", server.advertised)
+	server.expectText("other link")
+	shard.sendDelivery(unfinished, buffers)
+	server.expectText("first")
+	server.expectText("second")
+}
+
 func TestKernelSteersEachPortToOneShard(t *testing.T) {
 	emulator := openEmulator(t)
 	runEmulator(t, emulator)

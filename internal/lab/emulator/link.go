@@ -3,6 +3,7 @@ package emulator
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/lab/underlay"
@@ -47,10 +48,14 @@ type link struct {
 	sourcePort, destinationPort *port
 
 	// These cache what state says about the link.
-	state                                 *underlay.State
-	conditions                            underlay.Conditions
-	sourcePortMbps, destinationPortMbps   float64
-	sourcePortIndex, destinationPortIndex int // of the advertised UDP ports
+	state                               *underlay.State
+	conditions                          underlay.Conditions
+	sourcePortMbps, destinationPortMbps float64
+	// These are indexes of advertised UDP ports. A delivery reads sourcePortIndex without the mutex.
+	sourcePortIndex      atomic.Int32
+	destinationPortIndex int
+	// delivery, unless nil, has datagrams of the link that no later one may overtake.
+	delivery *delivery
 
 	queue       queue
 	random      rand.PCG
@@ -67,7 +72,7 @@ func (l *link) applyState(state *underlay.State) {
 		l.sourcePortMbps = state.GetPortCapacity(l.source.Index, l.provider)
 		l.destinationPortMbps = state.GetPortCapacity(l.destination.Index, l.provider)
 	case l.source.Kind == underlay.KindSite:
-		l.sourcePortIndex = state.CountRebinds(l.source.Index, l.destination.Index, l.provider) % underlay.AdvertisedPortCount
+		l.sourcePortIndex.Store(int32(state.CountRebinds(l.source.Index, l.destination.Index, l.provider) % underlay.AdvertisedPortCount))
 	case l.destination.Kind == underlay.KindSite:
 		l.destinationPortIndex = state.CountRebinds(l.destination.Index, l.source.Index, l.provider) % underlay.AdvertisedPortCount
 	}

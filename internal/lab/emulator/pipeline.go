@@ -125,7 +125,7 @@ func (p *pipeline) prefetchDue(depth int, now time.Duration) {
 	}
 }
 
-// releaseDue calls deliver for each datagram that is due. Payloads stay valid until the next acceptMessage.
+// releaseDue calls deliver for each datagram that is due. The caller returns it to the pool.
 func (p *pipeline) releaseDue(now time.Duration, deliver func(*datagram)) {
 	propagating, delivering := &p.wheels[stagePropagation], &p.wheels[stageDelivery]
 	for arrived := propagating.popDue(now); arrived != nil; arrived = propagating.popDue(now) {
@@ -138,7 +138,6 @@ func (p *pipeline) releaseDue(now time.Duration, deliver func(*datagram)) {
 	}
 	for due := delivering.popDue(now); due != nil; due = delivering.popDue(now) {
 		deliver(due)
-		p.pool.releaseDatagram(due)
 	}
 }
 

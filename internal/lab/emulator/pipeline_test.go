@@ -24,10 +24,10 @@ type simulation struct {
 	now        time.Duration
 	sentCount  int
 	buffer     [2000]byte
-	deliveries []delivery
+	deliveries []receipt
 }
 
-type delivery struct {
+type receipt struct {
 	sequence, source int
 	dueTime          time.Duration
 	payload          []byte
@@ -62,8 +62,9 @@ func (s *simulation) sendDatagram(source, destination underlay.Endpoint, wireSiz
 func (s *simulation) advanceTime(duration time.Duration) {
 	s.now += duration
 	s.releaseDue(s.now, func(due *datagram) {
+		defer s.pool.releaseDatagram(due)
 		sequence := int(binary.BigEndian.Uint32(due.payload))
-		s.deliveries = append(s.deliveries, delivery{sequence, due.link.source.Index, due.dueTime, slices.Clone(due.payload)})
+		s.deliveries = append(s.deliveries, receipt{sequence, due.link.source.Index, due.dueTime, slices.Clone(due.payload)})
 	})
 }
 
@@ -269,7 +270,7 @@ func TestPipelineDoesNotAllocate(t *testing.T) {
 		s.sendDatagram(newPoP(0), newPoP(1), 1500)
 		s.sendDatagram(newSite(0), newPoP(0), 200)
 		s.now += 100 * time.Millisecond
-		s.releaseDue(s.now, func(*datagram) {})
+		s.releaseDue(s.now, s.pool.releaseDatagram)
 	}))
 }
 
@@ -279,6 +280,6 @@ func BenchmarkPipeline(b *testing.B) {
 	for b.Loop() {
 		s.sendDatagram(newPoP(random.IntN(120)), newPoP(random.IntN(30)), 228)
 		s.now += 20 * time.Microsecond
-		s.releaseDue(s.now, func(*datagram) {})
+		s.releaseDue(s.now, s.pool.releaseDatagram)
 	}
 }

@@ -32,23 +32,35 @@ type shard struct {
 	// dueTime is that of the latest schedule.
 	dueTime      atomic.Int64
 	wakeInterval time.Duration
+	plan         underlay.AddressPlan
+	// sockets has an equal number of sockets for each advertised port, in port order.
+	sockets []*mmsg.Socket
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	pipeline
-	sender
 	pollSet []unix.PollFd
-	reader  *mmsg.Reader
 	isBusy  bool
 	// nextSequences holds the sequence number of the next frame from each site host.
 	nextSequences []uint32
+	// deliveries have been taken and not yet reclaimed.
+	deliveries    []*delivery
+	spareDelivery *delivery
+	// deferred datagrams are due, but their links are part of an unfinished delivery.
+	deferred, bundled []*datagram
+	// bundleWriters is indexed by site host.
+	bundleWriters []underlay.BundleWriter
+	health        evidence.EmulatorHealth
+	bundleSender  mmsg.Writer
 }
 
 func newShard(emulator *Emulator) *shard {
-	s := &shard{reader: mmsg.NewReader(readBatchSize, mmsg.MaxMessageSize)}
+	s := &shard{plan: emulator.options.Plan}
 	s.wakeInterval = min(max(wakeIntervalPerPoP*time.Duration(len(emulator.options.Network.PoPs)), minWakeInterval), maxWakeInterval)
 	s.nextSequences = make([]uint32, emulator.options.Plan.HostCount)
-	s.sender.initialize(emulator.options.Plan)
+	for host := range s.plan.HostCount {
+		s.bundleWriters = append(s.bundleWriters, s.newBundleWriter(host))
+	}
 	s.pipeline.initialize(emulator, evidence.ReadClock())
 	return s
 }
@@ -66,73 +78,77 @@ type schedule struct {
 	isBusy  bool
 }
 
-// tryServe relays one batch, unless another worker is doing so.
-func (s *shard) tryServe() (schedule, error) {
+// tryServe relays one batch, unless another worker holds the shard.
+func (s *shard) tryServe(buffers *workerBuffers) (schedule, error) {
 	startTime := evidence.ReadClock()
+	next := schedule{startTime + s.wakeInterval, true}
 	if !s.mutex.TryLock() {
-		return schedule{startTime + s.wakeInterval, true}, nil
+		return next, nil
 	}
-	defer s.mutex.Unlock()
-	receivedCount := s.health.ReceivedDatagrams
-	hasBacklog, err := s.relayBatch()
+	s.dueTime.Store(int64(next.dueTime))
+	s.prefetchDue(0, startTime)
+	maxMessageCount, err := s.readSockets(buffers.reader)
 	if err != nil {
-		return schedule{}, fmt.Errorf("read the emulator's sockets: %w", err)
+		s.mutex.Unlock()
+		return next, fmt.Errorf("read the emulator's sockets: %w", err)
 	}
 	now := evidence.ReadClock()
-	next := schedule{now, true}
+	s.prefetchDue(1, now)
+	due := s.takeDelivery(now)
+	s.mutex.Unlock()
+	s.sendDelivery(due, buffers)
+
+	// The second pass sends what became due during the first. Without it, even the least delay that
+	// a PoP measures would include the time to send a batch.
+	if !s.mutex.TryLock() {
+		return next, nil
+	}
+	now = evidence.ReadClock()
+	due = s.takeDelivery(now)
 	switch nextExpiry := s.findNextExpiry(now + readInterval); {
-	case hasBacklog:
-	case s.health.ReceivedDatagrams > receivedCount || nextExpiry < now+readInterval:
-		next.dueTime = max(min(nextExpiry, startTime+readInterval), startTime+s.wakeInterval)
+	case maxMessageCount == readBatchSize:
+		next.dueTime = now
+	case maxMessageCount > 0 || len(s.deferred) > 0 || nextExpiry < now+readInterval:
+		next.dueTime = max(min(nextExpiry, startTime+readInterval), next.dueTime)
 	default:
 		next = schedule{s.findNextExpiry(now + idleTimeout), false}
 	}
 	s.isBusy = next.isBusy
 	s.dueTime.Store(int64(next.dueTime))
+	s.mutex.Unlock()
+	s.sendDelivery(due, buffers)
 	return next, nil
 }
 
-// relayBatch reads one batch from each ready socket and sends everything that is due.
-func (s *shard) relayBatch() (hasBacklog bool, err error) {
-	s.prefetchDue(0, evidence.ReadClock())
+// readSockets reads one batch from each ready socket, and returns the size of the largest.
+func (s *shard) readSockets(reader *mmsg.Reader) (maxMessageCount int, err error) {
 	pollSet := s.pollSet
 	if s.isBusy && !s.emulator.hasRebound.Load() {
 		pollSet = pollSet[:len(pollSet)/underlay.AdvertisedPortCount]
 	}
 	if len(pollSet) > 1 {
 		if err := mmsg.PollDescriptors(pollSet); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
 	for socketIndex, entry := range pollSet {
 		if len(pollSet) > 1 && entry.Revents == 0 {
 			continue
 		}
-		messageCount, err := s.readSocket(socketIndex)
+		messageCount, err := s.readSocket(reader, socketIndex)
 		if err != nil {
-			return false, err
+			return 0, err
 		}
-		hasBacklog = hasBacklog || messageCount == readBatchSize
+		maxMessageCount = max(maxMessageCount, messageCount)
 	}
-	s.prefetchDue(1, evidence.ReadClock())
-	// The second pass sends what became due during the first. Without it, even the least delay that
-	// a PoP measures would include the time to send a batch.
-	for range 2 {
-		s.releaseDue(evidence.ReadClock(), func(due *datagram) {
-			if isFull := s.addDatagram(due); isFull {
-				s.flushBatch()
-			}
-		})
-		s.flushBatch()
-	}
-	return hasBacklog, nil
+	return maxMessageCount, nil
 }
 
-func (s *shard) readSocket(socketIndex int) (messageCount int, err error) {
+func (s *shard) readSocket(reader *mmsg.Reader, socketIndex int) (messageCount int, err error) {
 	socket, portIndex := s.sockets[socketIndex], socketIndex*underlay.AdvertisedPortCount/len(s.sockets)
 	overflowCount := socket.OverflowCount()
-	s.reader.Reset()
-	messages, err := s.reader.Read(socket, readBatchSize)
+	reader.Reset()
+	messages, err := reader.Read(socket, readBatchSize)
 	s.health.SocketDrops += socket.OverflowCount() - overflowCount
 
 	wallTime, now := time.Now().UnixNano(), evidence.ReadClock()

@@ -9,11 +9,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vasterline.dev/vasterline/internal/lab/evidence"
+	"vasterline.dev/vasterline/internal/udpio/mmsg"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // takeoverDelay is how late a shard must be for any worker to serve it. Its own worker may be waiting
 // for a virtual CPU that the host has descheduled.
 const takeoverDelay = time.Millisecond
+
+// workerBuffers serve one shard after another, and so stay in the cache.
+type workerBuffers struct {
+	reader *mmsg.Reader
+	writer mmsg.Writer
+	trains [sendBatchSize * wire.UnderlayMTU]byte
+}
 
 // runWorker waits in the kernel, not in the Go runtime's poller: there, one busy worker can keep the
 // others from waking (journal/emulator.md).
@@ -22,10 +31,11 @@ func (e *Emulator) runWorker(ctx context.Context, ownShards []*shard) error {
 	for _, shard := range ownShards {
 		pollSet = append(pollSet, buildPollSet(shard.sockets)...)
 	}
+	buffers := &workerBuffers{reader: mmsg.NewReader(readBatchSize, mmsg.MaxMessageSize)}
 	for ctx.Err() == nil {
 		dueTime, isBusy := evidence.Forever, false
 		for _, shard := range ownShards {
-			next, err := shard.tryServe()
+			next, err := shard.tryServe(buffers)
 			if err != nil {
 				return err
 			}
@@ -34,7 +44,7 @@ func (e *Emulator) runWorker(ctx context.Context, ownShards []*shard) error {
 		now := evidence.ReadClock()
 		for _, shard := range e.shards {
 			if now-time.Duration(shard.dueTime.Load()) > takeoverDelay {
-				if _, err := shard.tryServe(); err != nil {
+				if _, err := shard.tryServe(buffers); err != nil {
 					return err
 				}
 			}
