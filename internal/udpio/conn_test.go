@@ -172,6 +172,20 @@ func TestExpeditedDatagramPassesOverflowingSocket(t *testing.T) {
 	require.EqualValues(t, floodCount-bulkCount, receiver.OverflowCount())
 }
 
+func TestExpeditedBacklogLeavesOneBufferToOrdinaryMessages(t *testing.T) {
+	receiver, sender := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
+	for addressIndex, voiceCount := range []int{20, 1} {
+		for index := range 20 + voiceCount {
+			sendDatagram(t, sender, receiver.LocalAddresses()[addressIndex], buildDatagram(wire.Header{Lane: wire.NewLane(0, index >= 20)}, 100))
+		}
+	}
+	_, err := receiver.Receive(testTimeout)
+	require.NoError(t, err)
+	for _, queue := range receiver.(*socketConn).queues[2:] {
+		require.Len(t, queue.pending, 1)
+	}
+}
+
 func TestAgeIncludesTimeInKernel(t *testing.T) {
 	waitForTimestamps(t, openConns(t, Options{}, loopbackIPv4)[0])
 }
