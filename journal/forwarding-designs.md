@@ -37,8 +37,8 @@ Runs of 1 s with 2 cores per node on a busy machine; 200-byte packets, in thousa
   tag over every byte, which costs about 80% of encrypting. It gains 10% in transit and loses 5% over the
   chain, both within the noise. It stays because transit cannot read payloads or change a list.
 - A second TUN queue raises the rate, because the first edge is the limit. Spreading its lane to a second
-  PoP worker raises it again but halves the batches. One queue stays the default. Lanes do what several
-  source ports would ([udp-steering.md](udp-steering.md)). An edge still has one receiving worker, which
+  PoP worker raises it again but halves the batches. One queue stays the default. [udp-steering.md](udp-steering.md)
+  compares lanes with several source ports. An edge still has one receiving worker, which
   took 0.4 of a core at 500,000 packets a second.
 
 ## Run to completion, except for long trains
@@ -193,6 +193,22 @@ System calls are a third of the profile and no function has over 3.5%, so neithe
 the factor of 3.5 that the target needs. A cache for the egress check (3% of the profile) and an index of a link's
 paths were kept without being timed alone.
 
+### Cache misses, and the limit
+
+One core, offered 170,000 packets a second, on a busy host. Ten alternating runs, two at a time.
+
+| Design | Thousand packets per CPU-second | Packets per sent message |
+| --- | --- | --- |
+| Reference | 57 (24–76) | 1.3 |
+| With the prefetching and the checksum of [lab-cpu.md](lab-cpu.md) | 82 (66–95) | 1.8 |
+| **And its huge pages** | 93 (79–104) | 2.0 |
+| And trains held 32 ms, in 8 MiB of buffers instead of 2 | 90 (69–111) | 2.3 |
+
+The second row's build also had other changes of that day, so it is not that design alone. A load that misses the cache and
+the TLB took 310 to 430 ns on this machine, and the target's whole budget is 2,500 ns. Before the prefetching, system
+calls took 36% of the profile, or about 4 µs per packet. **The kernel alone exceeds the budget, and so does the user code alone.**
+With packets spread singly over 1,119 peers, the target is out of reach here. It needs longer bursts or a faster machine.
+
 ### Eight workers behind one mutex
 
 A step to 900,000 packets a second collapsed 8 cores for 3 s, with half of their time idle. The guesses were key
@@ -212,6 +228,34 @@ Each revision emptied the decision cache, which doubled the share of classificat
 invalidates only its tenants. What remains is about 3% for 20 epochs and revisions a second. With three PoPs side by side,
 2 of 9 runs still overflowed, as did 1 of 9 without updates: the host's speed drifts by more than the 10% margin. With
 one PoP on the machine, none of 15 did.
+
+One of 18 later runs lost 12.9%, on one core with bursts. The suspects were the installs, garbage collection, steal
+time and a second stable state. So `--updates` alternates 2 s trials with and without installs at a fixed rate:
+
+| Offered | Installs | Trials that lost over 0.5%, of 30 | Mean loss | Worst loss |
+| --- | --- | --- | --- | --- |
+| 140,000 | No | 2 | 0.5% | 10% |
+| 140,000 | Yes | 1 | 0.05% | 1.4% |
+| 220,000 | No | 25 | 16% | 56% |
+| 220,000 | Yes | 26 | 20% | 63% |
+
+The same core had sustained 238,000 half an hour earlier. Every drop was a full socket buffer, and no voice was lost.
+Only 6 of the 54 lossy trials had a collection, and steal time was at most 1.8%. A temporary loop in the PoP's process
+therefore timed AES-GCM on one cached buffer every 50 ms. The 60 trials at 220,000, sorted by that time:
+
+| ns per 1,400 bytes | Mean loss |
+| --- | --- |
+| 525–649 | 6% |
+| 652–753 | 16% |
+| 767–903 | 32% |
+
+**The cause is the host: a core's speed varies by a factor of 1.7 without any steal time.** The correlation with the
+loss is 0.76. Installs take a few percent of the core and drop nothing themselves.
+
+Priority amplifies a slow period. Voice is 5% of the packets, but with probes and acknowledgements it is about half of the
+messages, and the other classes get what is left. That is also why a PoP at twice its rate, with twice the calls, can deliver
+half of what it sustains. There is some feedback: a backlog over 200 ms makes acknowledgements overdue, and the checks raise
+the probes from 11,500 to 15,000 a second. Within 2 s trials, lossless ones directly followed ones that had lost 40%.
 
 ## Reordering under overload
 
@@ -236,15 +280,28 @@ acknowledgements were late, 4,100 times in 9 s.
 
 Two causes with one symptom meant that the fix belonged in the PoP. Its sockets' queues differed by hundreds of
 milliseconds, so it now merges them by the kernel's receive time. One overloaded core went from 4–49 reordered packets per
-trial to 0. On 8 and 16 cores, 0 to 6 in millions remain. The suspect is voice that changes provider, because
-expedited sockets are not merged; that was not checked. The generator had also counted second copies as reordered.
+trial to 0. The generator had also counted second copies as reordered.
+
+On 8 and 16 cores, a few in millions remained. Every one that the generator printed was voice from a site. Nearly all had just changed
+provider, or were being copied to a second one because an acknowledgement was late. Expedited sockets were not merged, and
+their queues differed by more than the 20 ms between two packets. They are merged now. So is a message that arrives during
+a stall between the reads of two sockets, which was found by reading.
+
+| Trials with reordering | Before | After |
+| --- | --- | --- |
+| 8 and 16 cores at twice their rate | 6 of 9 (1–13 packets) | 0 of 9 |
+| 3 overloaded cores, shared with three busy loops | 5 of 7 (2–29 packets) | 1 of 154 (3 packets, not traced) |
 
 ## AF_XDP
 
 Sockets are the limit for one packet per message. Only sending was measured, in the first table: veth has no
 zero-copy mode. AF_XDP halves the cost of a single datagram, which would save about a sixth of that PoP's CPU
 time, but it has no GSO and costs 12 times as much for trains. It would also need our own ARP, routing and
-privileges. It was not built. A NIC with zero-copy support could give another answer.
+privileges. It was not built.
+
+The profile settles what a full build could gain. All system calls, for sending and receiving, take 34 to 39% of that PoP's
+time in the three later profiles. I/O that cost nothing, which no zero-copy NIC beats, would make it 1.6 times as fast, and
+the target needs over 3. Receiving through AF_XDP was not measured.
 
 ## A fault in the benchmark
 

@@ -53,3 +53,31 @@ second on 8 or 16 cores also caused 400 to 1,000 alarms and 1 to 4% voice loss i
 higher load right after it caused at most one alarm. The guess was that each worker derives its keys for
 a thousand peers on first use. A later profile showed another cause, since fixed
 ([forwarding-designs.md](forwarding-designs.md#eight-workers-behind-one-mutex)).
+
+## Voice loss at twice the load
+
+Two runs on 16 cores lost 0.2% and 0.8% of the voice. To reproduce a slow host, three workers shared their cores with three
+busy loops, at 600,000 packets a second. Temporary counters showed that change 2 dropped the voice, and nearly all of it in
+the first worker, which ran the timers of all 1,119 peers besides its share of the traffic. Each row adds a change, with 18
+trials of 2 s. The first three rows alternated.
+
+| Design | Voice loss, median and range |
+| --- | --- |
+| All timers on the first worker | 11.7% (0.75–23.2) |
+| Each worker runs the timers of its own peers | 1.3% (0–13.5) |
+| Ordinary sockets get one buffer each while an expedited one has a backlog | 0.4% (0–10.1) |
+| Change 2 waits 1 s instead of 100 ms | 0 |
+
+Letting whichever worker is awake run the due timers would need no more wake-ups, but was not built: a path's probes would
+scatter over the lanes, and a gap in a rarely used lane does not count as loss. The price of a queue per worker is idle
+CPU time. With 16 workers and 1,119 peers it rose from 0.46 and 0.50 of a core to 0.62 and 0.64. One worker is unaffected.
+
+On 16 cores of an idle machine, at 5 million packets a second, the longest wait in the first worker's expedited sockets
+fell from 20–43 ms to at most 24, like that of the others. The 99th-percentile delay of the other classes fell from 187–312 ms to 95–130.
+
+The third row seemed to cost an overloaded core some throughput: 168,000 (107,000–185,000) packets per CPU-second against
+178,000 (139,000–203,000). So it was removed alone from the final design, at 900,000 packets a second in bursts. Then 23 of 24
+trials lost voice, with a median of 6.2%. With it, 2 of 24 did, 1.1% and 12%. It stays.
+
+The wait of 1 s still ends a retry storm. After 4 s at 1.2 million packets a second on one core, where voice alone exceeds
+the core, no path was down, and the next trial lost nothing, in two runs of each setting.
