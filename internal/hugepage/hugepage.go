@@ -41,7 +41,7 @@ func Run(ctx context.Context) {
 		for _, address := range listDenseRegions() {
 			if time.Since(collapseTimes[address]) >= retryInterval && ctx.Err() == nil {
 				collapseTimes[address] = time.Now()
-				// It fails before Linux 6.1 or without a free huge page, and then changes nothing.
+				// It may compact memory, and blocks threads that use the region for up to 4 ms. It fails before Linux 6.1.
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, regionSize, unix.MADV_COLLAPSE)
 			}
 		}
@@ -70,6 +70,6 @@ func listDenseRegions() (addresses []uintptr) {
 
 func countResidentPages(address uintptr) int {
 	var states [pagesPerRegion]byte // all 0 if the call fails
-	_, _, _ = unix.RawSyscall(unix.SYS_MINCORE, address, regionSize, uintptr(unsafe.Pointer(&states)))
+	_, _, _ = unix.Syscall(unix.SYS_MINCORE, address, regionSize, uintptr(unsafe.Pointer(&states)))
 	return bytes.Count(states[:], []byte{1})
 }
