@@ -5,14 +5,9 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// PrefetchPath prefetches the state that RecordReception uses if isInbound, and else that of RecordSend.
-func (p *Peer) PrefetchPath(provider wire.ProviderID, isInbound bool) {
-	if p == nil {
-		return
-	}
-	if isInbound {
+// PrefetchPath prefetches the state that RecordReception uses.
+func (p *Peer) PrefetchPath(provider wire.ProviderID) {
+	if p != nil {
 		prefetch.Value(&p.paths[provider].inbound)
-	} else {
-		prefetch.Value(&p.paths[provider].outbound)
 	}
 }

@@ -9,9 +9,9 @@ import (
 
 // Prefetcher is an optional interface of Peer.Owner.
 type Prefetcher interface {
-	// PrefetchPath is called with depth 0 and then 1, before a datagram is received or sent on provider.
+	// PrefetchPath is called with depth 0 and then 1, before a datagram is received on provider.
 	// Any goroutine may call it.
-	PrefetchPath(depth int, provider wire.ProviderID, isInbound bool)
+	PrefetchPath(depth int, provider wire.ProviderID)
 }
 
 const (
@@ -22,10 +22,9 @@ const (
 
 // prefetchTarget is one lane of one path, or with wire.AnyProvider all paths of a peer and no key.
 type prefetchTarget struct {
-	session   *peerSession
-	provider  wire.ProviderID
-	lane      wire.Lane
-	isInbound bool
+	session  *peerSession
+	provider wire.ProviderID
+	lane     wire.Lane
 }
 
 // prefetchGroup overlaps the cache misses of its targets. A peer that is not busy has left every
@@ -60,9 +59,9 @@ func (t prefetchTarget) prefetchLevel(depth int) {
 	peer, providers := t.session.peer, ^link.ProviderSet(0)
 	if t.provider != wire.AnyProvider {
 		providers = 1 << t.provider
-		t.session.PrefetchKey(depth, t.provider, t.lane, t.isInbound)
+		t.session.PrefetchKey(depth, t.provider, t.lane)
 		if depth >= 2 && peer.prefetcher != nil {
-			peer.prefetcher.PrefetchPath(depth-2, t.provider, t.isInbound)
+			peer.prefetcher.PrefetchPath(depth-2, t.provider)
 		}
 	}
 	switch {
@@ -83,20 +82,10 @@ func (t *sessionTable) prefetchSenders(messages []udpio.Message) {
 	t.mutex.RLock()
 	for index := range messages {
 		if header, _, ok := wire.ParseHeader(messages[index].Data); ok {
-			group.addTarget(prefetchTarget{t.byIndex[header.Session], header.Provider, header.Lane, true})
+			group.addTarget(prefetchTarget{t.byIndex[header.Session], header.Provider, header.Lane})
 		}
 	}
 	t.mutex.RUnlock()
-	group.flushTargets()
-}
-
-func (w *Worker) prefetchReceivers(trainLists ...[]*train) {
-	var group prefetchGroup
-	for _, trains := range trainLists {
-		for _, next := range trains {
-			group.addTarget(prefetchTarget{next.hop.Peer.current.Load(), next.hop.Provider, w.Lane(next.hop.IsExpedited), false})
-		}
-	}
 	group.flushTargets()
 }
 

@@ -61,7 +61,6 @@ func (w *Worker) sendTrains(otherCount int) {
 	if len(w.trains.expedited)+otherCount+len(w.messages) == 0 {
 		return
 	}
-	w.prefetchReceivers(w.trains.expedited, w.trains.others[:otherCount])
 	w.now = w.node.Now()
 	for _, trains := range [...][]*train{w.trains.expedited, w.trains.others[:otherCount]} {
 		for _, next := range trains {

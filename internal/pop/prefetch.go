@@ -6,13 +6,13 @@ import (
 )
 
 // PrefetchPath implements mesh.Prefetcher.
-func (n *neighbor) PrefetchPath(depth int, provider wire.ProviderID, isInbound bool) {
+func (n *neighbor) PrefetchPath(depth int, provider wire.ProviderID) {
 	if n != nil && depth == 0 {
 		prefetch.Value(&n.capacity)
 	} else {
-		n.capacity.PrefetchPath(provider, isInbound)
+		n.capacity.PrefetchPath(provider)
 	}
 }
 
 // PrefetchPath implements mesh.Prefetcher.
-func (s *attachedSite) PrefetchPath(int, wire.ProviderID, bool) { prefetch.Value(s) }
+func (s *attachedSite) PrefetchPath(int, wire.ProviderID) { prefetch.Value(s) }

@@ -5,15 +5,12 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// PrefetchKey prefetches the level at depth, from 0 to 3, of the pointer chain to a datagram key.
-func (s *Session) PrefetchKey(depth int, provider wire.ProviderID, lane wire.Lane, isInbound bool) {
+// PrefetchKey prefetches the level at depth, from 0 to 3, of the pointer chain to an inbound key.
+func (s *Session) PrefetchKey(depth int, provider wire.ProviderID, lane wire.Lane) {
 	if s == nil {
 		return
 	}
-	slot := &s.outbound.lanes[lane]
-	if isInbound {
-		slot = &s.inbound.lanes[lane]
-	}
+	slot := &s.inbound.lanes[lane]
 	if depth == 0 {
 		prefetch.Value(slot)
 		prefetch.Value(&s.Remote)
