@@ -141,8 +141,8 @@ func (p *peer) answerProbe(request wire.RouteHeader, message []byte) {
 // The other methods of mesh.BackboneHandler have nothing to do.
 
 func (*peer) HandleLinkChange(*mesh.Peer)                     {}
-func (*peer) RecordSend(mesh.Hop, int)                        {}
-func (*peer) RecordReception(*mesh.Peer, link.Reception)      {}
+func (*peer) RecordSend(mesh.Hop, int) (uint32, bool)         { return 0, false }
+func (*peer) RecordReception(*mesh.Peer, link.Reception) bool { return false }
 func (*peer) HandleIdleSite(*mesh.Peer)                       {}
 func (*peer) RelayDatagram(*mesh.Peer, []byte)                {}
 func (*peer) AppendStatus(buffer []byte, _ *mesh.Peer) []byte { return buffer }

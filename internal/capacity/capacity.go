@@ -20,20 +20,20 @@ import (
 const (
 	// guardUtilization includes the padding of load tests.
 	guardUtilization = 0.838
-	// guardMarginBps is for slow links, where a few datagrams more in one second are over 1%. A
-	// measured capacity is a lower bound, and needs none.
-	guardMarginBps = 10 * 8 * wire.UnderlayMTU
+	// guardMarginBps is for slow links, where a few datagrams more in one second are over 1%.
+	guardMarginBps = 4 * 8 * wire.UnderlayMTU
 	// guardBurst absorbs batching. It adds nothing to the rate of a sustained overload.
-	guardBurst = 20 * time.Millisecond
-	// reserveFraction of the estimate is left for exempt packets under an unconfirmed limit. With
-	// guardUtilization, it is still under 85%.
-	reserveFraction = 0.01
+	guardBurst = 15 * time.Millisecond
+	// maxExtraBurst keeps a burst within a provider's queue of 50 ms.
+	maxExtraBurst = 30 * time.Millisecond
+	maxStall      = 100 * time.Millisecond
+	minDropRange  = 10 * time.Millisecond
 )
 
 // Node holds the ports of one PoP. It is safe for concurrent use, and the zero value is ready.
 type Node struct {
-	ports      [wire.MaxProviders]port
-	nextPollAt atomic.Int64
+	ports                   [wire.MaxProviders]port
+	nextPollAt, nextCheckAt atomic.Int64
 	// exemptionTimes is indexed by flow label.
 	exemptionTimes [4096]atomic.Int64
 
@@ -42,7 +42,8 @@ type Node struct {
 	peers       []*Peer
 	testedPaths []*path
 	updatedAt   time.Duration
-	lastBurstAt time.Duration
+	// Each burst moves burstBudgetAt ahead by burstInterval.
+	lastBurstAt, burstBudgetAt time.Duration
 }
 
 type port struct {
@@ -76,23 +77,35 @@ type Sender interface {
 // guard counts all traffic, and polices bulk.
 type guard struct {
 	qos.Bucket
-	// isUnconfirmed is set while the rate may be timing noise. The latency classes alone may then
-	// exceed it, and the controller does not know that it should move the bulk.
-	isUnconfirmed atomic.Bool
+	extraBurst atomic.Int64
 }
 
-// getBurst varies by at least two packets as tolerance goes from 0 to 1. With a fixed threshold, a
-// slight overload of periodic flows would drop the same flow every time.
-func (g *guard) getBurst(tolerance float64) time.Duration {
-	return guardBurst*3/4 + time.Duration(tolerance*float64(max(guardBurst/2, g.GetDrainTime(2*wire.UnderlayMTU))))
+// getDropRange returns the range of the backlog over which the drop probability rises from 0 to 1.
+// With a fixed threshold, a slight overload of periodic flows would drop the same flow every time.
+func (g *guard) getDropRange() time.Duration {
+	return max(minDropRange, g.GetDrainTime(2*wire.UnderlayMTU))
 }
 
-func (g *guard) admitsPacket(now time.Duration, tolerance float64) bool {
-	backlog := g.GetBacklog(now)
-	return backlog == 0 || backlog <= g.getBurst(tolerance)
+// getExcess returns the drop probability, which continues above 1.
+func (g *guard) getExcess(now time.Duration) float64 {
+	if excess := g.GetBacklog(now) - g.getBurst(); excess > 0 {
+		return float64(excess) / float64(g.getDropRange())
+	}
+	return 0
 }
 
-func (g *guard) getMaxBacklog() time.Duration { return 3 * g.getBurst(1) }
+func (g *guard) getBurst() time.Duration { return guardBurst + time.Duration(g.extraBurst.Load()) }
+
+func (g *guard) getMaxBacklog() time.Duration {
+	return g.getBurst() + 2*guardBurst + 3*g.getDropRange()
+}
+
+// setLimit lets a link with spare capacity pass the backlog of a host that was late.
+func (g *guard) setLimit(limitBps, loadBps float64) {
+	g.SetRate(limitBps)
+	utilization := min(loadBps/max(limitBps, 1), 1)
+	g.extraBurst.Store(int64(min(utilization*float64(maxStall), (1-utilization)*float64(updateInterval), float64(maxExtraBurst))))
+}
 
 func (g *guard) addBytes(now time.Duration, wireBytes int) {
 	g.AddBytes(now, wireBytes, g.getMaxBacklog())
@@ -102,8 +115,6 @@ func (g *guard) addBytes(now time.Duration, wireBytes int) {
 type outbound struct {
 	resource
 	guard guard
-	// reserve counts the packets that have passed an unconfirmed limit.
-	reserve guard
 	// sentBytes excludes paddedBytes.
 	sentBytes, paddedBytes atomic.Uint64
 }
@@ -138,9 +149,7 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 }
 
 func (o *outbound) updateGuard(now time.Duration) {
-	o.guard.SetRate(o.getLimit(now))
-	o.guard.isUnconfirmed.Store(o.hasUnconfirmedLimit(now))
-	o.reserve.SetRate(o.estimate.getCapacity() * reserveFraction)
+	o.guard.setLimit(o.getLimit(now), o.load.getMean())
 }
 
 func (o *outbound) updateLoad(now, elapsed time.Duration) {
@@ -148,11 +157,12 @@ func (o *outbound) updateLoad(now, elapsed time.Duration) {
 	o.updateGuard(now)
 }
 
-// RecordSend counts bytes of any class that were sent to peer.
-func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderID, wireBytes int) {
+// RecordSend counts bytes of any class that were sent to peer. If isOffsetDue is set, they should
+// end with a wire.RecordPortOffset that holds portOffset, from which the peer measures this port.
+func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderID, wireBytes int) (portOffset uint32, isOffsetDue bool) {
 	sent, port := &peer.paths[provider].outbound, &n.ports[provider].outbound
-	port.sendLog.addBytes(getTestPhase(wire.NewTimestamp(now)), wireBytes)
-	if paddingBytes := min(sent.paddingBytes.Load(), int64(wireBytes)); paddingBytes > 0 {
+	paddingBytes := min(sent.paddingBytes.Load(), int64(wireBytes))
+	if paddingBytes > 0 {
 		sent.paddingBytes.Add(-paddingBytes)
 		sent.paddedBytes.Add(uint64(paddingBytes))
 		port.paddedBytes.Add(uint64(paddingBytes))
@@ -165,19 +175,41 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 	if sent.hasAllowance(now) {
 		sent.allowance.addBytes(now, wireBytes)
 	}
+	const bytesPerOffset = 2500 // The records then add at most 0.25% to the load.
+	if now-time.Duration(sent.offsetSentAt.Load()) < binWidth/2 || paddingBytes <= 0 && sent.sentBytes.Load() < sent.offsetDueBytes.Load() {
+		return 0, false
+	}
+	sent.offsetSentAt.Store(int64(now))
+	sent.offsetDueBytes.Store(sent.sentBytes.Load() + bytesPerOffset)
+	return uint32(port.sentBytes.Add(wire.RecordHeaderSize+wire.PortOffsetSize) + port.paddedBytes.Load()), true
 }
 
 // AdmitsBulk reports whether the path to peer and its port are under the utilization limit. The
 // controller has reserved no room at the peer's port for unplanned traffic, so that must also be
 // within the allowance that the peer gives.
 func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) bool {
-	return n.admitsPacket(now, peer, provider, isPlanned, rand.Float64(), false)
+	return n.getExcess(now, peer, provider, isPlanned) <= rand.Float64()
 }
 
-// ExemptsPacket may admit a packet that AdmitsBulk has refused. Each flow gets priority for a few
-// packets a second, so that a slow flow has no outage while most bulk is dropped.
-func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
-	const interval, tolerance = 600 * time.Millisecond, 2.5
+// AdmitsPacket is AdmitsBulk for a packet of a flow. Each flow gets priority for a few packets a
+// second, so that a slow flow has no outage while most bulk is dropped.
+func (n *Node) AdmitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
+	const maxExemptExcess = 2.5
+	excess := n.getExcess(now, peer, provider, isPlanned)
+	return excess <= 0 || excess <= rand.Float64() || excess <= maxExemptExcess && n.takeExemption(now, flowLabel)
+}
+
+func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
+	sent := &peer.paths[provider].outbound
+	excess := max(sent.guard.getExcess(now), n.ports[provider].outbound.guard.getExcess(now))
+	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasAllowance(now) {
+		return max(excess, sent.allowance.getExcess(now))
+	}
+	return excess
+}
+
+func (n *Node) takeExemption(now time.Duration, flowLabel uint32) bool {
+	const interval = 600 * time.Millisecond
 	// A flow has two slots, as in a Bloom filter, so that another one seldom shares its priority.
 	slotCount := uint32(len(n.exemptionTimes))
 	first, second := &n.exemptionTimes[flowLabel%slotCount], &n.exemptionTimes[flowLabel/slotCount%slotCount]
@@ -185,27 +217,9 @@ func (n *Node) ExemptsPacket(now time.Duration, peer *Peer, provider wire.Provid
 	if now-time.Duration(min(first.Load(), second.Load())) < interval/2+rand.N(interval) {
 		return false
 	}
-	if !n.admitsPacket(now, peer, provider, isPlanned, tolerance, false) {
-		pathReserve, portReserve := &peer.paths[provider].outbound.reserve, &n.ports[provider].outbound.reserve
-		if !n.admitsPacket(now, peer, provider, isPlanned, tolerance, true) ||
-			!pathReserve.admitsPacket(now, tolerance) || !portReserve.admitsPacket(now, tolerance) {
-			return false
-		}
-		pathReserve.addBytes(now, wire.UnderlayMTU)
-		portReserve.addBytes(now, wire.UnderlayMTU)
-	}
 	first.Store(int64(now))
 	second.Store(int64(now))
 	return true
-}
-
-func (n *Node) admitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, tolerance float64, ignoreUnconfirmed bool) bool {
-	sent := &peer.paths[provider].outbound
-	admits := func(g *guard) bool {
-		return g.admitsPacket(now, tolerance) || ignoreUnconfirmed && g.isUnconfirmed.Load()
-	}
-	return admits(&sent.guard) && admits(&n.ports[provider].outbound.guard) &&
-		(isPlanned && !sent.mustBackOff.Load() || !sent.hasAllowance(now) || admits(&sent.allowance))
 }
 
 // GetPathCapacity returns the measured capacity of the path to peer, or 0 if it is as declared.
@@ -213,6 +227,13 @@ func (n *Node) GetPathCapacity(peer *Peer, provider wire.ProviderID) uint64 {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return uint64(peer.paths[provider].outbound.estimate.measuredBps)
+}
+
+// HasBurstAt reports whether peer may still have been measuring a burst on the path at sentAt.
+func (n *Node) HasBurstAt(sentAt time.Duration, peer *Peer, provider wire.ProviderID) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return sentAt < peer.paths[provider].outbound.burstAt+trickleDuration+2*checkInterval
 }
 
 // GetPortCapacities is GetPathCapacity for both directions of a port.

@@ -27,19 +27,19 @@ func TestGuardSpreadsDropsOverPeriodicFlows(t *testing.T) {
 	assert.Greater(t, slices.Min(admittedCounts), roundCount/2)
 }
 
-func TestOnlyAnUnconfirmedLimitLeavesAReserveForBulk(t *testing.T) {
-	const capacityBps, duration = 10e6, 10 * time.Second
-	for kind, expectedBps := range map[wire.FeedbackKind]float64{wire.FeedbackBackoff: 0, wire.FeedbackUnconfirmedBackoff: capacityBps * reserveFraction} {
-		var node Node
-		peer, admittedBytes := NewPeer(nil), 0
-		node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return capacityBps })
-		for now := time.Hour - time.Second; now < time.Hour+duration; now += time.Millisecond {
-			node.applyFeedback(now, &peer.paths[0], wire.LoadFeedback{Kind: kind, RateKbps: 3000})
-			node.RecordSend(now, peer, 0, 500) // 4 Mbit/s of calls.
-			if now >= time.Hour && (node.AdmitsBulk(now, peer, 0, true) || node.ExemptsPacket(now, peer, 0, true, uint32(now.Milliseconds()))) {
-				admittedBytes += wire.UnderlayMTU
-			}
-		}
-		assert.InDelta(t, expectedBps, 8*float64(admittedBytes)/duration.Seconds(), expectedBps/10)
+func TestGuardPassesTheBacklogOfALateHost(t *testing.T) {
+	const capacityBps, stallDuration = 10e6, 50 * time.Millisecond
+	var node Node
+	peer := NewPeer(nil)
+	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return capacityBps })
+	port := &node.ports[0].outbound
+	for _, limited := range []*outbound{&port.outbound, &peer.paths[0].outbound.outbound} {
+		limited.guard.setLimit(capacityBps*guardUtilization, 0.6*capacityBps)
 	}
+	admittedBytes := 0
+	for ; node.AdmitsPacket(time.Hour, peer, 0, true, 1); admittedBytes += wire.UnderlayMTU {
+		node.RecordSend(time.Hour, peer, 0, wire.UnderlayMTU)
+	}
+	assert.Greater(t, computeRate(admittedBytes, stallDuration), 0.6*capacityBps)
+	assert.Less(t, computeRate(admittedBytes, stallDuration), capacityBps)
 }

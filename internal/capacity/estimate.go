@@ -1,38 +1,51 @@
 package capacity
 
 import (
-	"slices"
+	"math"
 	"time"
 )
 
 const (
 	// minCapacityBps bounds a measurement from below. Less load than this is not tested.
 	minCapacityBps = 500e3
-	// A rate within this factor of the assumed capacity confirms it.
-	confirmationFactor = 0.96
-	// A lower bound within this factor of the declared capacity confirms it.
-	healthyFactor = 0.98
-	// recoveryFactor times a measured capacity, carried twice in a row, ends the measurement.
-	recoveryFactor = 1.08
+	// A rate within tolerance of the assumed capacity confirms it.
+	tolerance     = 0.02
+	healthyFactor = 1 - tolerance
+	// minChange of a measured capacity is worth an epoch.
+	minChange = 0.01
+	// Two queues agree if their rates differ by less than maxSpread.
+	maxSpread          = 0.06
+	minConfirmationAge = 3 * testPeriod / 4
+	maxConfirmationAge = 7 * testPeriod / 2
+	// An estimate that has risen, and then rises by recoveryFactor, returns to the declared capacity.
+	recoveryFactor = 1.15
 )
 
-// estimate is the capacity of one path, or of one direction of a port.
+// measurement is a rate, and when the link had it.
+type measurement struct {
+	rateBps, relativeError float64
+	measuredAt             time.Duration
+}
+
+// combineWith returns the mean of two measurements, weighted by the inverse of their variances.
+func (m measurement) combineWith(other measurement) measurement {
+	variance, otherVariance := math.Pow(max(m.relativeError, minChange), 2), math.Pow(max(other.relativeError, minChange), 2)
+	m.rateBps += (other.rateBps - m.rateBps) * variance / (variance + otherVariance)
+	m.relativeError = min(m.relativeError, other.relativeError)
+	return m
+}
+
+// estimate is the capacity of one path, or of one direction of a port. Only a queue lowers it, and
+// any higher rate that the link has carried since then raises it.
 type estimate struct {
 	declaredBps float64
 	// measuredBps is 0 unless the capacity is lower than declared.
 	measuredBps float64
-	// highestCutBps is the highest value to which measuredBps has been lowered since it was 0.
-	highestCutBps float64
-	isRising      bool
-	history       testHistory
-}
-
-// testHistory holds the rates of consecutive load tests that built a queue.
-type testHistory struct {
-	ratesBps [3]float64
-	count    int
-	// hasMiss is set after one test without a queue. A small queue is easily missed.
-	hasMiss bool
+	measuredAt  time.Duration
+	// hasRisen is set if measuredBps is a lower bound, and not the rate of a queue.
+	hasRisen bool
+	// candidate is a queue that the next one may confirm.
+	candidate measurement
 }
 
 func (e *estimate) isReduced() bool { return e.measuredBps > 0 }
@@ -44,100 +57,71 @@ func (e *estimate) getCapacity() float64 {
 	return e.declaredBps
 }
 
-// recordOverload takes the rate of a standing queue, and reports whether the estimate changed.
-// Planned traffic cannot overload a link with nearly its assumed capacity, so such a rate is noise.
-func (e *estimate) recordOverload(rateBps float64) bool {
-	const maxOverloadFraction = 0.9
-	return e.lowerTo(rateBps, maxOverloadFraction)
+func (e *estimate) setCapacity(result measurement) {
+	e.measuredAt, e.hasRisen = result.measuredAt, false
+	if rateBps := max(result.rateBps, minCapacityBps); rateBps > e.declaredBps*healthyFactor {
+		e.measuredBps = 0
+	} else if math.Abs(rateBps/e.getCapacity()-1) > minChange {
+		e.measuredBps = rateBps
+	}
 }
 
-// lowerTo does nothing, and returns false, if rateBps is over maxFraction of the assumed capacity.
-func (e *estimate) lowerTo(rateBps, maxFraction float64) bool {
-	if rateBps = max(rateBps, minCapacityBps); rateBps > e.getCapacity()*maxFraction {
+// recordQueue reports whether the estimate now has the rate of a standing queue. Unless isUrgent is set, a
+// lower one must repeat in the next test: an overloaded host also has queues, but no constant rate.
+func (e *estimate) recordQueue(queue measurement, isUrgent bool) bool {
+	// A rate that is too high breaks the utilization limit, so the low end of the error counts.
+	healthyBps, highBps := e.declaredBps*healthyFactor, queue.rateBps*(1+queue.relativeError)
+	if queue.rateBps /= max(1+queue.relativeError-minChange, 1); !e.isReduced() && queue.rateBps < healthyBps && highBps > healthyBps {
 		return false
 	}
-	if !e.isReduced() {
-		e.highestCutBps = 0
+	previous, age := e.candidate, queue.measuredAt-e.candidate.measuredAt
+	isRepeated := age < maxConfirmationAge && math.Abs(previous.rateBps/queue.rateBps-1) < maxSpread
+	isConfirmed := isRepeated && age > minConfirmationAge
+	if isSameOverload := isUrgent && age < minConfirmationAge && previous.measuredAt == e.measuredAt; isConfirmed || isSameOverload {
+		queue = queue.combineWith(previous)
 	}
-	e.measuredBps, e.highestCutBps, e.isRising = rateBps, max(e.highestCutBps, rateBps), false
+	// Noise resembles a queue at the rate of the load, which must not displace that of a load test.
+	if isConfirmed || !isRepeated && (isUrgent || queue.rateBps > previous.rateBps || age > 2*minConfirmationAge) {
+		e.candidate = queue
+	}
+	isPreciseRise := queue.rateBps > e.getCapacity() && queue.relativeError < tolerance
+	if !isConfirmed && !isUrgent && !isPreciseRise {
+		return math.Abs(min(queue.rateBps, e.declaredBps)/e.getCapacity()-1) < tolerance
+	}
+	e.setCapacity(queue)
 	return true
 }
 
-// raiseTo follows a lower bound of the capacity, and reports whether the estimate changed. One large
-// rise may only correct an error, so that the declared capacity would cause another overload.
-func (e *estimate) raiseTo(boundBps float64) bool {
-	const minGain = 1.005 // A smaller one is not worth an epoch.
-	if !e.isReduced() || boundBps < e.measuredBps*minGain {
-		return false
-	}
-	wasRising := e.isRising
-	e.isRising = boundBps > e.measuredBps*recoveryFactor
-	switch e.measuredBps = boundBps; {
-	case wasRising && e.isRising && boundBps < e.highestCutBps: // The later overloads of one cut measure too little.
-		e.measuredBps, e.isRising = e.highestCutBps, false
-	case wasRising && e.isRising, boundBps > e.declaredBps*healthyFactor:
-		e.measuredBps = 0
-	}
-	return true
+// isRefutedBy is false of a bound that may be from before the cut.
+func (m measurement) isRefutedBy(bound measurement) bool {
+	return bound.measuredAt > m.measuredAt && bound.rateBps > m.rateBps*(1+2*tolerance)
 }
 
-// testOutcome is what an estimate needs of a load test.
-type testOutcome struct {
-	rateBps, boundBps float64
-	growth            time.Duration
-	hasQueue          bool
+// recordBound raises the estimate. One rise may only correct an error, so
+// that the declared capacity would cause another overload.
+func (e *estimate) recordBound(bound measurement) {
+	if e.candidate.isRefutedBy(bound) {
+		e.candidate = measurement{}
+	}
+	if !e.isReduced() || !(measurement{rateBps: e.measuredBps, measuredAt: e.measuredAt}).isRefutedBy(bound) {
+		return
+	}
+	if e.hasRisen && bound.rateBps > e.measuredBps*recoveryFactor {
+		bound.rateBps = e.declaredBps
+	}
+	e.setCapacity(bound)
+	e.hasRisen = true
 }
 
-// recordTest reports whether the estimate changed. Noise can only add delay, so one test can raise
-// the estimate, while one with a queue must repeat.
-func (e *estimate) recordTest(test testOutcome, canReduce bool) bool {
-	const maxSpread = 1.1
-	history, carriedBps := &e.history, min(test.boundBps, test.rateBps)
-	if test.growth < minDelayGrowth && test.rateBps > e.measuredBps*recoveryFactor { // Jitter keeps the bound low.
-		carriedBps = test.rateBps
+// restoreCapacity takes an estimate from before a restart, unless there is a newer one.
+func (e *estimate) restoreCapacity(now time.Duration, rateKbps uint32) {
+	if rateKbps > 0 && e.measuredAt == 0 {
+		e.setCapacity(measurement{rateBps: toBps(rateKbps), measuredAt: now})
 	}
-	if e.raiseTo(carriedBps) {
-		*history = testHistory{}
-		return true
-	}
-	if !test.hasQueue {
-		if history.hasMiss = !history.hasMiss; !history.hasMiss || history.count == 0 {
-			*history = testHistory{}
-		}
-		return false
-	}
-	e.isRising = false
-	history.ratesBps[history.count%len(history.ratesBps)] = test.rateBps
-	history.count++
-	sorted := history.ratesBps
-	if slices.Sort(sorted[:]); history.count < len(sorted) || sorted[2] > sorted[0]*maxSpread {
-		return false
-	}
-	if e.isReduced() && sorted[0] > e.declaredBps*confirmationFactor { // The test overshoots even the restored capacity.
-		e.measuredBps = 0
-		return true
-	}
-	return canReduce && sorted[2] < e.getCapacity()*confirmationFactor && e.lowerTo(sorted[1], confirmationFactor)
 }
 
-// loadMeter turns a byte count into the rates of the updates of the last second.
-type loadMeter struct {
-	byteCount uint64
-	ratesBps  [4]float64 // Newest first.
-}
+func toBps(rateKbps uint32) float64 { return float64(rateKbps) * 1e3 }
 
-func (m *loadMeter) update(byteCount uint64, elapsed time.Duration) {
-	m.ratesBps = [...]float64{max(8*float64(int64(byteCount-m.byteCount))/elapsed.Seconds(), 0), m.ratesBps[0], m.ratesBps[1], m.ratesBps[2]}
-	m.byteCount = byteCount
-}
+func toKbps(rateBps float64) uint32 { return uint32(min(rateBps/1e3, math.MaxUint32)) }
 
-func (m *loadMeter) getRate() float64 { return m.ratesBps[0] }
-
-func (m *loadMeter) getMean() float64 {
-	return (m.ratesBps[0] + m.ratesBps[1] + m.ratesBps[2] + m.ratesBps[3]) / 4
-}
-
-// getSustained discounts a single high rate, and follows a fall at once.
-func (m *loadMeter) getSustained() float64 { return min(m.getRate(), m.getMean()) }
-
-func (m *loadMeter) getPeak() float64 { return slices.Max(m.ratesBps[:]) }
+func toPermille(fraction float64) uint8 { return uint8(min(1000*fraction, math.MaxUint8)) }

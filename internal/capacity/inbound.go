@@ -1,6 +1,8 @@
 package capacity
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,37 +15,40 @@ const (
 	baseWindow = time.Second
 	// shorterDelay is the fall of a steady base delay that suggests another fiber.
 	shorterDelay = 3 * time.Millisecond
-	// backoffDuration is how long allowances bind planned traffic after the port was at its limit.
-	backoffDuration = 2 * time.Second
-	// idleRetention is how long a port keeps a measurement without the load to test it again.
-	idleRetention = 10 * time.Second
+	// congestionDuration is how long a burst, or the reaction to an overload, may take.
+	congestionDuration = time.Second
+	maxProbeBytes      = 150
 )
 
 // inbound is the receiving end of a path or port.
 type inbound struct {
 	// receivedBytes excludes paddedBytes.
 	receivedBytes, paddedBytes uint64
-	jitter                     jitterMeter
-	overloads                  overloadDetector
+	queueDetector
+	// isTested is set if padding has arrived since the last update.
+	isTested bool
 }
 
-func (i *inbound) addSample(s *sample) {
-	i.receivedBytes += uint64(s.wireBytes - s.paddingBytes)
-	i.paddedBytes += uint64(s.paddingBytes)
-	i.jitter.addSample(s)
+func (i *inbound) recordSample(s *sample, paddedBytes int) {
+	i.receivedBytes += uint64(s.wireBytes - paddedBytes)
+	i.paddedBytes += uint64(paddedBytes)
+	i.isTested = i.isTested || paddedBytes > 0
+	i.addSample(s)
 }
 
 type inboundPath struct {
 	inbound
 	load         loadMeter
 	allowanceBps float64
-	// tests is indexed by wire.FeedbackSenderTest and wire.FeedbackReceiverTest.
-	tests [2]testDetector
-	// rawMinima holds the current and the previous baseWindow.
-	rawMinima [2]wire.Timestamp
-	windowEnd time.Duration
-	// queuedAt is when a load test last built a queue on the path itself.
-	queuedAt time.Duration
+	base         baseDelay
+	// senderPort has this path's arrival times, and all bytes that left the sender's port meanwhile.
+	senderPort arrivalLog
+	portOffset uint32
+	// isDelayed is set while the path is in inboundPort.delayedPaths.
+	isDelayed bool
+	// Until congestedUntil, a full queue explains loss.
+	congestedUntil time.Duration
+	backup         backup
 }
 
 type inboundPort struct {
@@ -51,194 +56,226 @@ type inboundPort struct {
 	mutex sync.Mutex
 	inbound
 	resource
-	test                 testDetector
-	busyAt, backoffUntil time.Duration
-	previous             peerSample
+	delayedPaths []*path
+	backoffUntil time.Duration
+	previous     peerSample
 }
 
 type peerSample struct {
-	peer                  *Peer
-	arrivedAt, queueDelay time.Duration
+	peer             *Peer
+	arrivedAt, delay time.Duration
 }
 
-func (p *inboundPath) getBaseDelay() wire.Timestamp {
-	return link.MinRawDelay(p.rawMinima[0], p.rawMinima[1])
+// baseDelay tracks the least raw delay of a path.
+type baseDelay struct {
+	// minima holds the current and the previous baseWindow.
+	minima    [2]wire.Timestamp
+	windowEnd time.Duration
+	// reference is the base delay at the start of the window, or after its last fall.
+	reference wire.Timestamp
 }
 
-// updateBaseDelay returns the delay above the previous base delay, which may be negative.
-func (p *inboundPath) updateBaseDelay(arrivedAt time.Duration, rawDelay wire.Timestamp) (excess time.Duration, isReset bool) {
-	excess = rawDelay.Sub(p.getBaseDelay())
+func (b *baseDelay) getRawDelay() wire.Timestamp { return link.MinRawDelay(b.minima[0], b.minima[1]) }
+
+// addSample sets isReset after an outage or a restart. A path keeps the order of its datagrams, so a
+// fall of its delay comes in small steps.
+func (b *baseDelay) addSample(arrivedAt time.Duration, rawDelay wire.Timestamp) (hasFallen, isReset bool) {
 	switch {
-	case arrivedAt > p.windowEnd+baseWindow || excess.Abs() > time.Second: // An outage or a restart.
-		p.rawMinima, p.windowEnd = [2]wire.Timestamp{rawDelay, rawDelay}, arrivedAt+baseWindow
-		return 0, true
-	case arrivedAt > p.windowEnd:
-		p.rawMinima, p.windowEnd = [2]wire.Timestamp{rawDelay, p.rawMinima[0]}, arrivedAt+baseWindow
+	case arrivedAt > b.windowEnd+baseWindow || rawDelay.Sub(b.getRawDelay()).Abs() > time.Second:
+		*b = baseDelay{[2]wire.Timestamp{rawDelay, rawDelay}, arrivedAt + baseWindow, rawDelay - wire.NewTimestamp(time.Second)}
+		return false, true
+	case arrivedAt > b.windowEnd:
+		b.reference = b.getRawDelay()
+		b.minima, b.windowEnd = [2]wire.Timestamp{rawDelay, b.minima[0]}, arrivedAt+baseWindow
 	default:
-		p.rawMinima[0] = link.MinRawDelay(p.rawMinima[0], rawDelay)
+		b.minima[0] = link.MinRawDelay(b.minima[0], rawDelay)
 	}
-	return excess, false
+	if hasFallen = b.reference.Sub(rawDelay) > shorterDelay; hasFallen {
+		b.reference = rawDelay
+	}
+	return hasFallen, false
 }
 
-// RecordReception measures datagrams from peer, whose padding records had paddingBytes of values.
-func (n *Node) RecordReception(peer *Peer, reception *link.Reception, paddingBytes int, sender Sender) {
-	header := &reception.Header
-	port, received := &n.ports[header.Provider].inbound, &peer.paths[header.Provider]
-	s := sample{arrivedAt: reception.ArrivedAt, wireBytes: reception.WireBytes, missingCount: reception.MissingCount}
-	if paddingBytes > 0 {
-		s.paddingBytes = min(estimateWireBytes(paddingBytes), s.wireBytes)
-	}
-	feedback := make([]wire.LoadFeedback, 0, 4)
+// Records holds what a reception contained for this package.
+type Records struct {
+	// PaddingBytes counts the values of wire.RecordLoadTest.
+	PaddingBytes  int
+	PortOffset    uint32
+	HasPortOffset bool
+}
+
+// RecordReception measures datagrams from peer. It reports whether a queue that is being measured
+// has dropped the missing ones, in which case they are no sign of a lossy path.
+func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Records, sender Sender) (isCongested bool) {
+	port, received := &n.ports[reception.Header.Provider].inbound, &peer.paths[reception.Header.Provider]
+	state, arrivedAt := &received.inbound, reception.ArrivedAt
+	rawDelay := wire.NewTimestamp(arrivedAt) - reception.Header.SendTime
+	var output actions
 
 	port.mutex.Lock()
-	state := &received.inbound
-	wasReduced := state.windowEnd-state.queuedAt < 4*testPeriod
-	excess, isReset := state.updateBaseDelay(s.arrivedAt, wire.NewTimestamp(s.arrivedAt)-header.SendTime)
-	// A peer that has restarted has forgotten what it had measured.
-	if -excess > shorterDelay+8*state.jitter.mean || isReset && wasReduced {
-		feedback = append(feedback, port.newFeedback(s.arrivedAt, received, wire.FeedbackBurstRequest, 0))
+	lastHeardAt := state.base.windowEnd
+	hasFallen, isReset := state.base.addSample(arrivedAt, rawDelay)
+	if isReset {
+		state.senderPort = nil
+		state.backup.startRestore(arrivedAt, lastHeardAt)
+		received.restoreBackup(arrivedAt, &output)
 	}
-	s.queueDelay = max(excess, 0)
+	if hasFallen && state.isSteady(arrivedAt) {
+		state.congestedUntil = arrivedAt + congestionDuration
+		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
+	}
+	s := sample{
+		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.getRawDelay()),
+		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: reception.MissingCount,
+		delayingBytes: max(min(reception.WireBytes, wire.UnderlayMTU)-maxProbeBytes, 0),
+	}
 	s.sharing = port.compareDelay(peer, &s)
-	clocks := [2]wire.Timestamp{wire.FeedbackSenderTest: header.SendTime, wire.FeedbackReceiverTest: header.SendTime + state.getBaseDelay()}
-	hasChanged := port.measurePort(&s, clocks[wire.FeedbackReceiverTest])
-
-	state.addSample(&s)
-	if overload, found := state.overloads.addSample(&s, true); found && !overload.isPortQueue() {
-		feedback = append(feedback, port.newFeedback(s.arrivedAt, received, wire.FeedbackOverload, overload.getRate()))
+	paddedBytes := 0
+	if records.PaddingBytes > 0 {
+		paddedBytes = min(estimateWireBytes(records.PaddingBytes), s.wireBytes)
 	}
-	for kind, clock := range clocks {
-		if result, found := state.tests[kind].addSample(&s, clock, state.jitter.mean, state.load.getSustained()); found {
-			feedback = append(feedback, port.newTestFeedback(s.arrivedAt, received, wire.FeedbackKind(kind), &result))
+	port.recordSample(&s, paddedBytes)
+	state.recordSample(&s, paddedBytes)
+	if records.HasPortOffset {
+		state.recordPortOffset(&s, records.PortOffset)
+	}
+	if state.needsCheck() && !state.isDelayed {
+		state.isDelayed, port.delayedPaths = true, append(port.delayedPaths, received)
+	}
+	if s.missingCount > 0 && s.delay > overflowDelay {
+		if arrivedAt > state.congestedUntil && (state.hasQueue() || port.hasQueue()) {
+			state.congestedUntil = arrivedAt + congestionDuration
+			n.nextCheckAt.Store(0)
+			n.nextPollAt.Store(0)
 		}
+		isCongested = arrivedAt <= state.congestedUntil
 	}
 	port.mutex.Unlock()
 
-	for _, message := range feedback {
-		sender.SendFeedback(peer, message)
-	}
-	if hasChanged {
-		sender.HandleCapacityChange()
-	}
+	output.callSender(sender)
+	return isCongested
 }
 
-func (p *inboundPort) newFeedback(now time.Duration, received *path, kind wire.FeedbackKind, rateBps float64) wire.LoadFeedback {
-	return wire.LoadFeedback{
-		Kind: kind, Provider: received.provider,
-		NeedsOvershoot: p.needsOvershoot(now), OvershootPercent: uint8(100 * p.getOvershootBoost()),
-		RateKbps: uint32(rateBps / 1e3), RawDelay: received.inbound.getBaseDelay(),
+// isSteady reports whether most recent datagrams had about the base delay. Under jitter, the base
+// delay also falls by chance.
+func (p *inboundPath) isSteady(now time.Duration) bool {
+	bins, delayedCount := p.arrivals.selectBins(now-logRetention, now), 0
+	for index := range bins {
+		if bins[index].delay > shorterDelay {
+			delayedCount++
+		}
 	}
+	return 4*delayedCount <= 3*len(bins)
 }
 
-// newTestFeedback leaves out a queue at this port. The sender needs the growth in its own test
-// regardless, to compare it with that of its other paths.
-func (p *inboundPort) newTestFeedback(now time.Duration, received *path, kind wire.FeedbackKind, result *testResult) wire.LoadFeedback {
-	feedback := p.newFeedback(now, received, kind, result.getRate())
-	feedback.BoundKbps, feedback.EndBytes = uint32(result.boundBps/1e3), uint16(result.endBytes)
-	feedback.EndPhaseMicros, feedback.EndDelayMicros = uint32(result.endPhase.Microseconds()), uint32(result.endDelay.Microseconds())
-	if kind == wire.FeedbackSenderTest || !result.isPortQueue() {
-		feedback.GrowthMicros = int32(result.growth.Microseconds())
+// recordPortOffset ignores an offset that is read after a later one.
+func (p *inboundPath) recordPortOffset(s *sample, offset uint32) {
+	if len(p.senderPort) == 0 {
+		p.portOffset = offset
+	} else if age := s.arrivedAt - p.senderPort[len(p.senderPort)-1].arrivedAt; age < 0 || age < logRetention && int32(offset-p.portOffset) < 0 {
+		return
 	}
-	if feedback.HasQueue = result.hasQueue && !result.isPortQueue(); feedback.HasQueue {
-		received.inbound.queuedAt = now
-	}
-	return feedback
+	p.senderPort.addSample(&sample{arrivedAt: s.arrivedAt, delay: s.delay, delayingBytes: s.delayingBytes, wireBytes: int(offset - p.portOffset)})
+	p.portOffset = offset
 }
 
 // compareDelay relies on heartbeats, which bring a datagram from another peer about every 20 ms.
 func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 	const maxAge = 100 * time.Millisecond
 	previous := p.previous
-	if p.previous = (peerSample{peer, s.arrivedAt, s.queueDelay}); previous.peer == peer || s.arrivedAt-previous.arrivedAt > maxAge {
+	if p.previous = (peerSample{peer, s.arrivedAt, s.delay}); previous.peer == peer || s.arrivedAt-previous.arrivedAt > maxAge {
 		return sharing{}
 	}
-	return sharing{s.queueDelay, min(previous.queueDelay, s.queueDelay)}
+	return sharing{s.delay, min(previous.delay, s.delay)}
 }
 
-func (p *inboundPort) measurePort(s *sample, clock wire.Timestamp) (hasChanged bool) {
-	p.addSample(s)
-	if overload, found := p.overloads.addSample(s, false); found && overload.isPortQueue() {
-		hasChanged, p.busyAt = p.estimate.recordOverload(overload.getRate()), s.arrivedAt
+// checkQueues measures the queues that have ended at the port, and reports those of its paths.
+func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
+	if fit := p.arrivals.fitPeak(p.takePeak(now)); fit.isQueue && fit.isPortQueue() && (fit.isOverflow || fit.rateBps > minCapacityBps) {
+		p.recordQueue(measurement{rateBps: fit.rateBps, relativeError: fit.relativeError, measuredAt: fit.getStart()}, fit.isOverflow)
 	}
-	result, found := p.test.addSample(s, clock, p.jitter.mean, p.load.getSustained())
-	if !found {
-		return hasChanged
-	}
-	if result.isPathQueue() {
-		result.growth = 0
-	}
-	p.recordBound(s.arrivedAt, result.boundBps, result.growth)
-	if !result.hasQueue || result.isPortQueue() {
-		hasChanged = p.estimate.recordTest(testOutcome{result.getRate(), result.boundBps, result.growth, result.hasQueue}, p.proof.isLimiting(s.arrivedAt)) || hasChanged
-	}
-	return hasChanged
+	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
+		state := &received.inbound
+		if feedback := state.describePeak(state.takePeak(now)); feedback.PathKbps+feedback.OutboundPortKbps > 0 {
+			output.addFeedback(received, feedback)
+		}
+		state.isDelayed = state.needsCheck()
+		return !state.isDelayed
+	})
 }
 
-// updateInbound measures the load of one port, and divides what it has left among its loaded paths.
+// describePeak gives the rates of the path and of the sender's port, if their bytes show a queue. It
+// leaves out one that fits the arrival times much worse than the other.
+func (p *inboundPath) describePeak(peak delayPeak) wire.LoadFeedback {
+	const maxNoiseRatio, noiseFloor = 2, 100 * time.Microsecond
+	widest := peak[len(peak)-1]
+	feedback := wire.LoadFeedback{Kind: wire.FeedbackQueue, SendTime: p.toSendTime(widest.start)}
+	if sum, _ := p.arrivals.selectBins(widest.start, widest.end).sumBins(); sum.wireBytes == 0 || sum.isPortQueue() {
+		return feedback
+	}
+	pathFit, portFit := p.arrivals.fitPeak(peak), p.senderPort.fitPeak(peak)
+	if pathFit.isOverflow {
+		feedback.Kind, portFit = wire.FeedbackOverflow, p.fitPortOverflow(widest, pathFit)
+	}
+	if portFit.isQueue && pathFit.noise > maxNoiseRatio*portFit.noise+noiseFloor {
+		pathFit = queueFit{}
+	} else if pathFit.isQueue && portFit.noise > maxNoiseRatio*pathFit.noise+noiseFloor {
+		portFit = queueFit{}
+	}
+	feedback.PathKbps, feedback.OutboundPortKbps = toKbps(pathFit.rateBps), toKbps(portFit.rateBps)
+	feedback.PathErrorPermille, feedback.PortErrorPermille = toPermille(pathFit.relativeError), toPermille(portFit.relativeError)
+	return feedback
+}
+
+// fitPortOverflow prefers the time before the queue was full, because later offsets include dropped bytes.
+func (p *inboundPath) fitPortOverflow(peak interval, pathFit queueFit) queueFit {
+	bins := p.senderPort.selectBins(peak.start, peak.end)
+	if len(bins) == 0 {
+		return queueFit{}
+	}
+	fullDelay := bins[bins.findHighestDelay()].delay * 7 / 8
+	if fit := fitQueue(bins[:slices.IndexFunc(bins, func(b bin) bool { return b.delay >= fullDelay })]); fit.isQueue {
+		return fit
+	}
+	const lossRateError = 0.08 // The other paths may have lost more or less than this one.
+	sum, duration := bins.sumBins()
+	pathFit.rateBps, pathFit.relativeError = computeRate(sum.wireBytes, duration)*(1-pathFit.lossRate), lossRateError
+	return pathFit
+}
+
+func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
+	return wire.NewTimestamp(arrivedAt) - p.base.getRawDelay()
+}
+
+// updateInbound measures the load and the lower bounds of one port and its paths.
 func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
-	port := &n.ports[provider].inbound
-	port.mutex.Lock()
-	defer port.mutex.Unlock()
-	port.updateRates(now, elapsed, port.receivedBytes, port.paddedBytes)
-	var loaded []*path
+	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
+	if port.updateRates(now, elapsed, port.receivedBytes, port.paddedBytes); port.isTested {
+		port.recordBound(port.arrivals.selectBins(start, now).computeBound())
+	}
+	port.isTested = false
 	for _, peer := range n.peers {
 		received := &peer.paths[provider]
-		if received.inbound.load.update(received.inbound.receivedBytes, elapsed); received.inbound.load.getPeak() > n.getMinLoad(&port.resource) {
-			loaded = append(loaded, received)
-		}
-	}
-	capacityBps := port.estimate.getCapacity()
-	if port.load.getRate()*maxBoost > capacityBps*recoveryFactor {
-		port.busyAt = now
-	} else if port.estimate.isReduced() && now-port.busyAt > idleRetention {
-		port.estimate.measuredBps, output.hasChanged = 0, true
-	}
-	if port.isBusy() || port.proof.isLimiting(now) {
-		port.divideLimit(now, loaded, output)
-	}
-}
-
-// getMinLoad returns the load under which a path is left out of a busy port's tests and allowances.
-// Such paths are at most a quarter of the port, and on most ports carry only probes.
-func (n *Node) getMinLoad(port *resource) float64 {
-	return min(minCapacityBps, port.estimate.getCapacity()/float64(len(n.peers))) / 4
-}
-
-// divideLimit gives each loaded path an allowance.
-func (p *inboundPort) divideLimit(now time.Duration, loaded []*path, output *actions) {
-	const bindingFactor, steadyFactor, usedFraction = 0.995, 0.9, 0.8
-	limitBps, kind := p.getLimit(now), wire.FeedbackAllowance
-	if p.load.getSustained() > limitBps || p.proof.isLimiting(now) || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
-		p.backoffUntil = now + backoffDuration
-	}
-	getLoad := (*loadMeter).getRate
-	if now < p.backoffUntil {
-		if kind = wire.FeedbackBackoff; p.hasUnconfirmedLimit(now) {
-			kind = wire.FeedbackUnconfirmedBackoff
-		}
-		if p.load.getSustained() > limitBps*steadyFactor {
-			getLoad = (*loadMeter).getMean // It is slower, but has less noise.
-		}
-	}
-	spareBps, loadedBps, limitedCount := limitBps-getLoad(&p.load), 1.0, 0
-	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.allowanceBps*usedFraction }
-	for _, received := range loaded {
-		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
-			limitedCount++
-		}
-	}
-	for _, received := range loaded {
 		state := &received.inbound
-		switch pathBps := getLoad(&state.load); {
-		case kind != wire.FeedbackAllowance && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
-			state.allowanceBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
-		case kind != wire.FeedbackAllowance && isLimited(state):
-			state.allowanceBps = pathBps + spareBps/float64(limitedCount)
-		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
-			state.allowanceBps = max(pathBps+spareBps, pathBps*2/3)
-		default: // An allowance takes effect an update and a round trip late, so it grows by only half of the spare rate.
-			state.allowanceBps = pathBps + spareBps/float64(2*len(loaded))
+		if state.load.update(state.receivedBytes, elapsed); state.isTested {
+			output.addFeedback(received, state.describeBounds(start, now))
 		}
-		output.feedback = append(output.feedback, pendingFeedback{received.peer, p.newFeedback(now, received, kind, state.allowanceBps)})
+		state.isTested = false
+		received.restoreBackup(now, output)
+	}
+	if port.isBusy() || port.getTestLevel(now) > 0 {
+		n.divideInboundPort(now, provider, output)
+	}
+}
+
+func (p *inboundPath) describeBounds(start, end time.Duration) wire.LoadFeedback {
+	bins := p.arrivals.selectBins(start, end)
+	pathBound, portBound := bins.computeBound(), measurement{}
+	if sum, _ := bins.sumBins(); sum.missingCount <= 0 { // The offsets include the bytes that a full queue has dropped.
+		portBound = p.senderPort.selectBins(start, end).computeBound()
+	}
+	return wire.LoadFeedback{
+		Kind: wire.FeedbackBound, PathKbps: toKbps(pathBound.rateBps), OutboundPortKbps: toKbps(portBound.rateBps),
+		SendTime: p.toSendTime(min(pathBound.measuredAt, cmp.Or(portBound.measuredAt, end))),
 	}
 }

@@ -86,6 +86,8 @@ type Link struct {
 type path struct {
 	provider  wire.ProviderID
 	isDrained bool
+	// overloadedUntil is set by AvoidOverloadedPath.
+	overloadedUntil time.Duration
 
 	liveness liveness
 	delay    delayEstimator

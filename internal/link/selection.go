@@ -21,7 +21,7 @@ const (
 	Narrow
 	// Recovering is in hold-down.
 	Recovering
-	// Avoided works, but is drained, has just become slower, or may be lossy or narrow.
+	// Avoided works, but is drained or overloaded, has just become slower, or may be lossy or narrow.
 	Avoided
 	Healthy
 )
@@ -83,6 +83,15 @@ func (s Selection) IsNarrow(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionNarrowShift).Contains(provider)
 }
 
+// AvoidOverloadedPath moves calls off a path whose queue overflows, for as long as the controller
+// needs to plan within its capacity. It starts no hold-down.
+func (l *Link) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) {
+	const replanDuration = 700 * time.Millisecond
+	if overloaded := l.findPath(provider); overloaded != nil && overloaded.carriesExpedited(now) {
+		overloaded.overloadedUntil = now + replanDuration
+	}
+}
+
 func (l *Link) delivers(p *path) bool { return p.liveness.isAlive && !l.isPortDown(p) }
 
 // isPortDown reports whether the port at either end of p is known to be down.
@@ -112,7 +121,7 @@ func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
 		return Narrow
 	case now < l.getReleaseTime(p):
 		return Recovering
-	case p.isDrained || now < p.delay.stepEnd || now < p.loss.avoidUntil,
+	case p.isDrained || now < max(p.delay.stepEnd, p.overloadedUntil) || now < p.loss.avoidUntil,
 		(p.size.mayBeNarrow() || p.isSuspect()) && !p.carriesExpedited(now):
 		return Avoided
 	}
@@ -144,7 +153,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 		if current.size.mayBeNarrow() {
 			narrow.Add(current.provider)
 		}
-		for _, changeAt := range [...]time.Duration{l.getReleaseTime(current), current.delay.stepEnd, current.loss.avoidUntil, current.getConfirmationTime()} {
+		for _, changeAt := range [...]time.Duration{l.getReleaseTime(current), current.delay.stepEnd, current.overloadedUntil, current.loss.avoidUntil, current.getConfirmationTime()} {
 			if changeAt > now {
 				next = min(next, changeAt)
 			}

@@ -119,6 +119,11 @@ func (p *Peer) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderI
 // CheckPaths probes every path to the peer now.
 func (p *Peer) CheckPaths() { p.updateLink(p.link.CheckPaths) }
 
+// AvoidOverloadedPath is link.Link.AvoidOverloadedPath.
+func (p *Peer) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) {
+	p.updateLink(func() { p.link.AvoidOverloadedPath(now, provider) })
+}
+
 // ConnectedAt returns when the first session with the current run of the peer began.
 func (p *Peer) ConnectedAt() time.Duration { return time.Duration(p.connectedAt.Load()) }
 

@@ -187,12 +187,12 @@ func (w *Worker) finishRun(run *receiveRun) {
 	}
 	run.reception.ArrivedAt = run.arrivedAt
 	peer := run.session.peer
+	if w.backbone != nil && !run.isRelayed() && w.backbone.RecordReception(peer, run.reception) {
+		run.reception.MissingCount = 0
+	}
 	peer.mutex.Lock()
 	pollAt := peer.recordRun(w.now, run)
 	peer.mutex.Unlock()
-	if w.backbone != nil && !run.isRelayed() {
-		w.backbone.RecordReception(peer, run.reception)
-	}
 	w.schedulePoll(peer, pollAt)
 	run.reception, run.ackedProviders = link.Reception{}, 0
 }

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"encoding/binary"
+
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
@@ -108,7 +110,9 @@ func (w *Worker) finishTrain(finished *train) (_ finishedTrain, ok bool) {
 	peer.mutex.Unlock()
 
 	if w.backbone != nil {
-		w.backbone.RecordSend(hop, wireBytes)
+		if offset, isDue := w.backbone.RecordSend(hop, wireBytes); isDue && finished.getFreeSize() >= wire.RecordHeaderSize+wire.PortOffsetSize {
+			binary.BigEndian.PutUint32(finished.appendRecord(wire.RecordPortOffset, wire.PortOffsetSize), offset)
+		}
 	}
 	w.startTimer(peer, pollAt)
 	return finished.finish(keys, address, wire.Header{

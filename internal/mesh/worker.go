@@ -39,10 +39,12 @@ type BackboneHandler interface {
 	RelayDatagram(peer *Peer, datagram []byte)
 	// HandleIdleSite reports an edge that has been silent for minutes.
 	HandleIdleSite(peer *Peer)
-	// RecordSend reports datagrams that are about to be sent. It must not send.
-	RecordSend(hop Hop, wireBytes int)
-	// RecordReception follows the records of datagrams that came directly from peer.
-	RecordReception(peer *Peer, reception link.Reception)
+	// RecordSend reports datagrams that are about to be sent. It must not send. If isOffsetDue is set,
+	// a wire.RecordPortOffset is added to them if it fits.
+	RecordSend(hop Hop, wireBytes int) (portOffset uint32, isOffsetDue bool)
+	// RecordReception follows the records of datagrams that came directly from peer. If
+	// isCongested is set, the missing datagrams do not count as loss of the path.
+	RecordReception(peer *Peer, reception link.Reception) (isCongested bool)
 }
 
 // Worker holds buffers and lanes that one goroutine uses at a time.

@@ -1,6 +1,8 @@
 package pop
 
 import (
+	"encoding/binary"
+
 	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
@@ -37,23 +39,32 @@ func (w *worker) admitsPacket(next *neighbor, header wire.RouteHeader, hop mesh.
 		return true
 	}
 	isPlanned := hop.Provider == header.Segment(header.Index()).Provider()
-	return w.node.capacity.AdmitsBulk(w.Now(), next.capacity, hop.Provider, isPlanned) ||
-		w.node.capacity.ExemptsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel())
+	return w.node.capacity.AdmitsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel())
 }
 
 // RecordSend implements mesh.BackboneHandler.
-func (w *worker) RecordSend(hop mesh.Hop, wireBytes int) {
+func (w *worker) RecordSend(hop mesh.Hop, wireBytes int) (portOffset uint32, isOffsetDue bool) {
 	if receiver, ok := hop.Peer.Owner.(*neighbor); ok {
-		w.node.capacity.RecordSend(w.Now(), receiver.capacity, hop.Provider, wireBytes)
+		return w.node.capacity.RecordSend(w.Now(), receiver.capacity, hop.Provider, wireBytes)
 	}
+	return 0, false
 }
 
 // RecordReception implements mesh.BackboneHandler.
-func (w *worker) RecordReception(peer *mesh.Peer, reception link.Reception) {
+func (w *worker) RecordReception(peer *mesh.Peer, reception link.Reception) (isCongested bool) {
 	if sender, ok := peer.Owner.(*neighbor); ok {
-		w.node.capacity.RecordReception(sender.capacity, &reception, w.paddingBytes, w)
+		isCongested = w.node.capacity.RecordReception(sender.capacity, &reception, w.loadRecords, w)
 	}
-	w.paddingBytes = 0
+	w.loadRecords = capacity.Records{}
+	return isCongested
+}
+
+func (w *worker) handlePortOffset(value []byte) drop.Reason {
+	if len(value) < wire.PortOffsetSize {
+		return drop.Malformed
+	}
+	w.loadRecords.PortOffset, w.loadRecords.HasPortOffset = binary.BigEndian.Uint32(value), true
+	return drop.None
 }
 
 func (w *worker) handleLoadFeedback(sender *neighbor, value []byte) drop.Reason {
@@ -61,7 +72,9 @@ func (w *worker) handleLoadFeedback(sender *neighbor, value []byte) drop.Reason 
 	if !ok {
 		return drop.Malformed
 	}
-	w.node.capacity.HandleFeedback(w.Now(), sender.capacity, feedback, w)
+	if isOverloaded := w.node.capacity.HandleFeedback(w.Now(), sender.capacity, feedback, w); isOverloaded {
+		sender.peer.AvoidOverloadedPath(w.Now(), feedback.Provider)
+	}
 	return drop.None
 }
 
@@ -70,7 +83,8 @@ func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
 	recipient := peer.Owner.(*neighbor).peer
 	w.scratch = feedback.Append(w.scratch[:0])
 	w.SendControl(recipient, wire.RecordLoadFeedback, w.scratch)
-	if feedback.Kind == wire.FeedbackOverload { // The reverse path is often overloaded too.
+	if feedback.Kind == wire.FeedbackOverflow || feedback.Kind == wire.FeedbackQueue || feedback.Kind == wire.FeedbackBurstRequest {
+		// These are sent once, and the reverse path is often overloaded too.
 		hop := mesh.Hop{Peer: recipient, Provider: recipient.Selection().SelectProvider(wire.AnyProvider, 1), IsExpedited: true}
 		w.SendRecord(hop, wire.RecordLoadFeedback, w.scratch)
 	}

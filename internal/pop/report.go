@@ -52,6 +52,12 @@ func (m *rateMeter) measure(now time.Duration, count uint64) uint64 {
 	return m.perSecond
 }
 
+// reportedDelay is a raw delay to the run of a peer that has bootID.
+type reportedDelay struct {
+	bootID   uint32
+	rawDelay wire.Timestamp
+}
+
 type pathStates [wire.MaxProviders]controlv1.PathState
 
 func convertPathState(quality link.Quality) controlv1.PathState {
@@ -148,6 +154,12 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 		}
 		if state == controlv1.PathState_PATH_STATE_DOWN {
 			continue
+		}
+		// A lower delay would attract traffic, so it waits for the capacity that a burst is measuring.
+		if last := &n.reportedDelays[path.Provider]; last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, n.capacity, path.Provider) {
+			path.RawDelay = last.rawDelay
+		} else {
+			*last = reportedDelay{bootID, path.RawDelay}
 		}
 		n.appendPath(report.Paths, bootID, state, path)
 		if capacityBps := capacities.GetPathCapacity(n.capacity, path.Provider); sentBps >= minReportedLoadBps || capacityBps > 0 {

@@ -48,8 +48,9 @@ type neighbor struct {
 	pathStates  pathStates
 
 	// These are guarded by reporter.mutex.
-	pathRates    [wire.MaxProviders]struct{ sent, received rateMeter }
-	countedBytes [wire.MaxProviders]byteCounts
+	reportedDelays [wire.MaxProviders]reportedDelay
+	pathRates      [wire.MaxProviders]struct{ sent, received rateMeter }
+	countedBytes   [wire.MaxProviders]byteCounts
 }
 
 // apply reports whether update changed a provider or a PoP.

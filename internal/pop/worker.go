@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
@@ -56,8 +57,8 @@ type worker struct {
 	flows          qos.Worker
 	delayed        qos.DelayQueue[delayedPacket]
 	demotedCounter trafficCounter
-	// paddingBytes counts the load test records of the datagrams being received.
-	paddingBytes int
+	// loadRecords is of the datagrams being received.
+	loadRecords capacity.Records
 
 	tasks    chan func()
 	hasTasks atomic.Bool
@@ -80,8 +81,10 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 		case wire.RecordRouted:
 			return w.handleRouted(sender, value)
 		case wire.RecordLoadTest:
-			w.paddingBytes += len(value)
+			w.loadRecords.PaddingBytes += len(value)
 			return drop.None
+		case wire.RecordPortOffset:
+			return w.handlePortOffset(value)
 		case wire.RecordLoadFeedback:
 			return w.handleLoadFeedback(sender, value)
 		case wire.RecordStatus:

@@ -2,46 +2,44 @@ package wire
 
 import "encoding/binary"
 
+// PortOffsetSize is the size of the value of a RecordPortOffset.
+const PortOffsetSize = 4
+
 // FeedbackKind says what a LoadFeedback describes.
 type FeedbackKind uint8
 
 // Kinds of feedback. A receiver ignores one that it does not know.
 const (
-	// FeedbackSenderTest and FeedbackReceiverTest give the rate during the load test that is
-	// scheduled by the sender's and by the receiver's clock.
-	FeedbackSenderTest FeedbackKind = iota
-	FeedbackReceiverTest
-	// FeedbackOverload gives the rate during a standing queue.
-	FeedbackOverload
+	// FeedbackBound gives lower bounds of the capacities of the path and of the sender's port.
+	FeedbackBound FeedbackKind = iota
+	// FeedbackQueue gives their rates during a standing queue.
+	FeedbackQueue
+	// FeedbackOverflow is a FeedbackQueue for a queue that dropped datagrams.
+	FeedbackOverflow
 	// FeedbackBurstRequest asks for a burst, because the capacity may not be what the sender assumes.
 	FeedbackBurstRequest
-	// FeedbackAllowance gives the path's share of a busy inbound port. It binds unplanned bulk.
+	// FeedbackAllowance gives the path's share of an inbound port, which binds unplanned bulk, and of
+	// that port's next load test.
 	FeedbackAllowance
 	// FeedbackBackoff is an allowance that binds all bulk, because the port is over its limit.
 	FeedbackBackoff
-	// FeedbackUnconfirmedBackoff is a backoff that only a lower bound of the port's capacity calls for.
-	FeedbackUnconfirmedBackoff
+	// FeedbackBackup gives the peer a copy of a PoP's estimates of its port and of its path to that peer.
+	FeedbackBackup
+	// FeedbackRestore returns the last FeedbackBackup to a PoP that has restarted.
+	FeedbackRestore
 )
 
-// LoadFeedback is the value of a RecordLoadFeedback: what a PoP has seen on one inbound path.
+// LoadFeedback is the value of a RecordLoadFeedback. A rate that is unknown or does not apply is 0.
 type LoadFeedback struct {
-	Kind     FeedbackKind
-	Provider ProviderID
-	// GrowthMicros is how much the delay grew during a load test. HasQueue is set when jitter
-	// cannot explain that.
-	GrowthMicros int32
-	HasQueue     bool
-	// NeedsOvershoot is set while the capacity of the receiver's port is reduced or unproven. A test
-	// overshoots that port when all paths raise their load to OvershootPercent.
-	NeedsOvershoot   bool
-	OvershootPercent uint8
-	RateKbps         uint32
-	// BoundKbps is the lower bound of the path's capacity that a load test has shown.
-	BoundKbps uint32
-	// EndPhaseMicros is the offset in the test of the datagram that had the least queueing delay
-	// near its end, and EndDelayMicros that delay, which includes the transmission of EndBytes.
-	EndPhaseMicros, EndDelayMicros uint32
-	EndBytes                       uint16
+	Kind                                        FeedbackKind
+	Provider                                    ProviderID
+	PathKbps, OutboundPortKbps, InboundPortKbps uint32
+	// These are the probable errors of the rates of a queue.
+	PathErrorPermille, PortErrorPermille uint8
+	// The test of the inbound port needs PaddingKbps on this path, and permits MaxPaddingKbps.
+	PaddingKbps, MaxPaddingKbps uint32
+	// SendTime is when the measured datagrams were sent, on their sender's clock.
+	SendTime Timestamp
 	// RawDelay is the base delay, including the offset between the two clocks.
 	RawDelay Timestamp
 }

@@ -27,6 +27,8 @@ const (
 	RecordLoadTest
 	// RecordLoadFeedback holds a LoadFeedback, between PoPs.
 	RecordLoadFeedback
+	// RecordPortOffset holds the number of bytes that the sender's port has sent, modulo 2^32, between PoPs.
+	RecordPortOffset
 )
 
 const (

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
 	"vasterline.dev/vasterline/internal/wire"
@@ -29,9 +27,8 @@ func (b *backbone) waitForLoadTest(pop int) {
 	time.Sleep(loadTestPeriod - time.Since(startedAt)%loadTestPeriod)
 }
 
-// The delay resembles a queue, so the port is limited to less than its calls alone send. It varies like
-// noise, so no three tests agree on an estimate that the controller could plan with.
-func TestBulkSurvivesDelayDuringLoadTests(t *testing.T) {
+// The delay starts during each load test, as that of a queue does, but with a step.
+func TestDelayDuringLoadTestsDropsNoBulk(t *testing.T) {
 	for name, pairs := range map[string][2][2]int{ // The longer path is first.
 		"outbound port": {{lhr, sin}, {lhr, iad}},
 		"inbound port":  {{sin, lhr}, {iad, lhr}},
@@ -67,8 +64,7 @@ func TestBulkSurvivesDelayDuringLoadTests(t *testing.T) {
 						}
 					}
 				})
-				assert.NotEmpty(t, outcomes[1].lostAt, "no limit was applied")
-				b.assertMaxGap(outcomes, recoveryLimit)
+				b.assertNoLoss(outcomes)
 			})
 		})
 	}

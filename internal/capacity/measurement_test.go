@@ -51,7 +51,7 @@ func (l *loopback) SendPadding(_ *Peer, _ wire.ProviderID, byteCount int) {
 func (l *loopback) HandleCapacityChange() { l.changeCount++ }
 
 func (l *loopback) sendDatagram(wireBytes, paddingBytes int) {
-	l.RecordSend(l.now, l.peer, 0, wireBytes)
+	offset, hasOffset := l.RecordSend(l.now, l.peer, 0, wireBytes)
 	if l.emptyAt-l.now > 50*time.Millisecond || l.isLost() {
 		l.missingCount++
 		return
@@ -59,8 +59,8 @@ func (l *loopback) sendDatagram(wireBytes, paddingBytes int) {
 	l.emptyAt = max(l.emptyAt, l.now) + time.Duration(8e9*float64(wireBytes)/l.capacityBps)
 	l.lastArrivalAt = max(l.lastArrivalAt, l.emptyAt+l.getDelay())
 	l.RecordReception(l.peer, &link.Reception{
-		Header: wire.Header{SendTime: wire.NewTimestamp(l.now)}, ArrivedAt: l.lastArrivalAt, WireBytes: wireBytes, MissingCount: l.missingCount,
-	}, paddingBytes, l)
+		Header: wire.Header{SendTime: wire.NewTimestamp(l.now)}, ArrivedAt: l.lastArrivalAt, WireBytes: wireBytes, DatagramCount: 1, MissingCount: l.missingCount,
+	}, Records{paddingBytes, offset, hasOffset}, l)
 	l.missingCount = 0
 }
 
@@ -108,12 +108,12 @@ func TestOtherFaultsLowerNoCapacity(t *testing.T) {
 func TestJitterOfAFewCallsIsNoOverload(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for _, interval := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond} {
-		var detector overloadDetector
+		var detector queueDetector
 		var arrivedAt time.Duration
 		for sentAt := time.Hour; sentAt < time.Hour+time.Minute; sentAt += interval {
 			arrivedAt = max(arrivedAt, sentAt+time.Duration(random.Int64N(20e6)))
-			_, found := detector.addSample(&sample{arrivedAt: arrivedAt, queueDelay: arrivedAt - sentAt, wireBytes: 300}, true)
-			require.False(t, found, "a packet every %v, after %v", interval, sentAt-time.Hour)
+			detector.addSample(&sample{arrivedAt: arrivedAt, delay: arrivedAt - sentAt, wireBytes: 300, datagramCount: 1})
+			require.False(t, detector.arrivals.fitPeak(detector.takePeak(arrivedAt)).isOverflow, "a packet every %v, after %v", interval, sentAt-time.Hour)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+package capacity
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// backoffDuration is how long allowances bind planned traffic after the port was at its limit.
+const backoffDuration = 2 * time.Second
+
+// divideInboundPort tells each tested path its share of the port's limit and of its next load test.
+func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, output *actions) {
+	port := &n.ports[provider].inbound
+	shares := n.divideTest(now, provider, &port.resource, func(received *path) *loadMeter { return &received.inbound.load })
+	kind := port.divideLimit(now, shares)
+	for _, share := range shares {
+		output.addFeedback(share.path, wire.LoadFeedback{
+			Kind: kind, PathKbps: toKbps(share.inbound.allowanceBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
+		})
+	}
+}
+
+// divideLimit gives each loaded path an allowance.
+func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
+	const bindingFactor, steadyFactor, usedFraction = 0.995, 0.9, 0.8
+	limitBps, kind := p.getLimit(now), wire.FeedbackAllowance
+	if p.load.getSustained() > limitBps || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
+		p.backoffUntil = now + backoffDuration
+	}
+	getLoad := (*loadMeter).getRate
+	if now < p.backoffUntil {
+		kind = wire.FeedbackBackoff
+		if p.load.getSustained() > limitBps*steadyFactor {
+			getLoad = (*loadMeter).getMean // It is slower, but has less noise.
+		}
+	}
+	spareBps, loadedBps, limitedCount := limitBps-getLoad(&p.load), 1.0, 0
+	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.allowanceBps*usedFraction }
+	for _, received := range loaded {
+		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
+			limitedCount++
+		}
+	}
+	for _, received := range loaded {
+		state := &received.inbound
+		switch pathBps := getLoad(&state.load); {
+		case kind != wire.FeedbackAllowance && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
+			state.allowanceBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
+		case kind != wire.FeedbackAllowance && isLimited(state):
+			state.allowanceBps = pathBps + spareBps/float64(limitedCount)
+		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
+			state.allowanceBps = max(pathBps+spareBps, pathBps*2/3)
+		default: // An allowance takes effect an update and a round trip late, so it grows by only half of the spare rate.
+			state.allowanceBps = pathBps + spareBps/float64(2*len(loaded))
+		}
+	}
+	return kind
+}

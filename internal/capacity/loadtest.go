@@ -1,0 +1,193 @@
+package capacity
+
+import (
+	"slices"
+	"time"
+
+	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// A load test takes the first testDuration of each testPeriod of a clock. The period divides
+	// the range of a wire.Timestamp, so a sender can follow the clock of a receiver.
+	testPeriod      = time.Microsecond << 20
+	testDuration    = 50 * time.Millisecond
+	paddingInterval = 2 * time.Millisecond
+	// maxCatchUp bounds the burst after a late poll.
+	maxCatchUp = 25 * time.Millisecond
+	// A trickle is a minimal datagram per binWidth, which shows the receiver the course of a queue.
+	trickleDuration = 120 * time.Millisecond
+	// witnessCount paths with a trickle tell a queue at a port from one on a path.
+	witnessCount = 2
+
+	// A burst tests a path that has become faster, before traffic moves to it.
+	burstDuration = 25 * time.Millisecond
+	burstInterval = time.Second / 4
+	maxBurstBps   = 1e9
+)
+
+// Each path is tested together with all paths from the sender's port, on the sender's clock, and
+// together with all paths to the receiver's port, on the receiver's clock.
+const (
+	senderTest = iota
+	receiverTest
+	testCount
+)
+
+// estimateWireBytes adds the headers of the datagrams that byteCount of padding fills.
+func estimateWireBytes(byteCount int) int {
+	const overhead = wire.DatagramOverhead + 2*wire.RecordHeaderSize
+	return byteCount + overhead*(1+byteCount/wire.UnderlayMTU)
+}
+
+// testShare is one path's part in the test of a port.
+type testShare struct {
+	*path
+	// The port's test needs paddingBps. The path's own test may use up to maxPaddingBps.
+	paddingBps, maxPaddingBps float64
+}
+
+// isHeard needs the mutex of the inbound port.
+func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.windowEnd+baseWindow }
+
+// divideTest divides the padding of a port among its loaded paths, in proportion to their loads.
+// From level 1 on, idle paths join if fewer than witnessCount are loaded.
+func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *resource, getLoad func(*path) *loadMeter) (shares []testShare) {
+	level, minLoadBps, sumBps := port.getTestLevel(now), minCapacityBps, 0.0
+	if port.isBusy() || level > 0 { // The paths that are left out then have at most a quarter of the capacity.
+		minLoadBps = min(minCapacityBps, port.estimate.getCapacity()/float64(len(n.peers))) / 4
+	}
+	for _, isIdle := range [...]bool{false, true} {
+		for index := range n.peers {
+			if isIdle && (level == 0 || len(shares) >= witnessCount) {
+				break
+			}
+			// The rotation gets past a path that works in only one direction.
+			tested := &n.peers[(index+int(now/(4*testPeriod)))%len(n.peers)].paths[provider]
+			if load := getLoad(tested); isIdle == (load.getPeak() <= minLoadBps) && (!isIdle || tested.isHeard(now)) {
+				weightBps := max(load.getRate(), minLoadBps)
+				shares, sumBps = append(shares, testShare{path: tested, paddingBps: weightBps}), sumBps+weightBps
+			}
+		}
+	}
+	for index := range shares {
+		fraction := shares[index].paddingBps / sumBps
+		shares[index].paddingBps, shares[index].maxPaddingBps = fraction*port.getPadding(now), fraction*port.getMaxPadding(max(level, 1))
+	}
+	return shares
+}
+
+// updateOutbound measures the load of one port and its paths, and sets the rates of their tests.
+func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID) {
+	port := &n.ports[provider].outbound
+	port.updateLoad(now, elapsed)
+	for _, peer := range n.peers {
+		state := &peer.paths[provider].outbound
+		state.updateLoad(now, elapsed)
+		state.tests[senderTest].rateBps, state.isWitness = 0, false
+		state.tests[receiverTest].rateBps = min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
+	}
+	for index, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.load }) {
+		state := &share.outbound
+		rateBps := min(share.paddingBps, state.getMaxPadding(state.getTestLevel(now)))
+		if state.hasAllowance(now) { // The receiver's other paths are not tested at this time.
+			rateBps = min(rateBps, 2*state.maxPaddingBps)
+		}
+		state.tests[senderTest].rateBps, state.isWitness = rateBps, index < witnessCount && port.getTestLevel(now) > 0
+	}
+	for _, peer := range n.peers {
+		sent := &peer.paths[provider]
+		if state := &sent.outbound; state.tests[senderTest].rateBps+state.tests[receiverTest].rateBps > 0 || now-state.burstAt < trickleDuration {
+			n.testedPaths = append(n.testedPaths, sent)
+		}
+	}
+}
+
+// computeReceiverTestRate returns the padding that tests both the path and the receiver's port.
+func (p *outboundPath) computeReceiverTestRate(now time.Duration) (rateBps float64) {
+	if p.load.getRate() > minCapacityBps || p.estimate.isReduced() {
+		rateBps = p.getPadding(now)
+	}
+	if !p.hasAllowance(now) {
+		return rateBps
+	}
+	return min(max(rateBps, p.paddingBps), p.maxPaddingBps, p.getMaxPadding(p.getTestLevel(now)))
+}
+
+// startBurst is rate-limited, because a provider may shorten thousands of paths at once.
+func (n *Node) startBurst(now time.Duration, sent *path) {
+	state, port := &sent.outbound, &n.ports[sent.provider].outbound
+	if now-state.burstAt < time.Second || n.burstBudgetAt-now > time.Second {
+		return
+	}
+	state.burstAt = max(now, n.lastBurstAt+2*burstDuration)
+	n.lastBurstAt, n.burstBudgetAt = state.burstAt, max(n.burstBudgetAt, now)+burstInterval
+	state.burst.rateBps = max(min(state.estimate.getCapacity()*route.TargetUtilization-state.load.getRate(),
+		port.estimate.getCapacity()*route.TargetUtilization-port.load.getRate(), maxBurstBps), 0)
+	if state.hasAllowance(now) && state.allowanceBps-state.load.getRate() < state.burst.rateBps/8 { // The peer's port is full.
+		state.burst.rateBps = 0
+	}
+	if !slices.Contains(n.testedPaths, sent) {
+		n.testedPaths = append(n.testedPaths, sent)
+	}
+	n.nextPollAt.Store(int64(now))
+}
+
+// padder paces the padding of one test.
+type padder struct {
+	rateBps float64
+	// sentUntil is the time up to which padding has been sent.
+	sentUntil time.Duration
+	// expectedBytes is the highest outbound.sentBytes that the load at the last update explains.
+	expectedBytes float64
+}
+
+// takeBytes returns the wire bytes that are due on tested, in a test that has run for phase out of
+// duration. Traffic that has arrived since the last update replaces padding.
+func (p *padder) takeBytes(now, phase, duration time.Duration, tested *outbound) int {
+	if p.sentUntil > now || p.rateBps == 0 || phase < 0 {
+		return 0
+	}
+	const minChunkBits, maxStep = 8 * 300, 8 * time.Millisecond // A smaller chunk would be mostly headers.
+	step := min(max(time.Duration(minChunkBits/p.rateBps*float64(time.Second)), paddingInterval), maxStep)
+	start, end := max(p.sentUntil, now-min(phase, maxCatchUp)), now+min(step, duration-phase)
+	if end-start < paddingInterval/8 {
+		return 0
+	}
+	sentBytes, loadBytesPerSecond := float64(tested.sentBytes.Load()), tested.load.getRate()/8
+	if p.sentUntil < now-phase {
+		p.expectedBytes = sentBytes + loadBytesPerSecond*guardBurst.Seconds() + 2*wire.UnderlayMTU
+	}
+	p.sentUntil, p.expectedBytes = end, p.expectedBytes+loadBytesPerSecond*(end-start).Seconds()
+	paddingBytes := p.rateBps / 8 * (end - start).Seconds()
+	replacedBytes := min(max(sentBytes-p.expectedBytes, 0), paddingBytes)
+	p.expectedBytes += replacedBytes
+	return int(paddingBytes - replacedBytes)
+}
+
+// planPadding returns when the path next needs padding.
+func (p *path) planPadding(now time.Duration, output *actions) (nextPollAt time.Duration) {
+	state, clock := &p.outbound, wire.NewTimestamp(now)
+	wireBytes, rateBps, delay, hasTrickle := 0, 0.0, testPeriod, now-state.burstAt < trickleDuration
+	for kind, testClock := range [testCount]wire.Timestamp{senderTest: clock, receiverTest: clock + state.rawDelay} {
+		test, phase := &state.tests[kind], time.Duration(testClock)*time.Microsecond%testPeriod
+		if test.rateBps == 0 {
+			continue
+		}
+		delay = min(delay, testPeriod-phase)
+		hasTrickle = hasTrickle || kind == senderTest && state.isWitness && phase < trickleDuration
+		// Two tests that coincide must not add up to an overload.
+		if byteCount := test.takeBytes(now, phase, testDuration, &state.outbound); (phase < testDuration || byteCount > 0) && test.rateBps > rateBps {
+			wireBytes, rateBps, delay = byteCount, test.rateBps, paddingInterval
+		}
+	}
+	wireBytes += state.burst.takeBytes(now, now-state.burstAt, burstDuration, &state.outbound)
+	if hasTrickle {
+		delay = paddingInterval
+	}
+	if wireBytes > 0 || hasTrickle && now-time.Duration(state.offsetSentAt.Load()) >= binWidth {
+		output.padding = append(output.padding, pendingPadding{p, max(2*wireBytes-estimateWireBytes(wireBytes), 1)})
+	}
+	return now + max(delay, paddingInterval)
+}
