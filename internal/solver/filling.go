@@ -54,6 +54,7 @@ func (b *bulkPlacer) fillProgressively(placements []*placement) {
 		levelBps = min(levelBps, b.routeCapacityBps(&p.shortest)/float64(2*b.popCount))
 	}
 	for levelBps = max(levelBps, minLevelBps); len(active) > 0; levelBps *= levelGrowth {
+		b.priceDetours(active)
 		for index := range active {
 			f := &active[index]
 			b.restoreAllocations(f, min(levelBps*f.share*incumbentAdvantage, f.demandBps))
@@ -70,6 +71,25 @@ func (b *bulkPlacer) fillProgressively(placements []*placement) {
 			remaining = append(remaining, f)
 		}
 		active = remaining
+	}
+}
+
+// priceDetours sets the share of each demand on a detour by the transit capacity that it takes from
+// others. Transit needs both directions of a PoP's ports, so at the demand's own two PoPs only the
+// direction with less spare capacity has a price (journal/bulk-placement.md).
+func (b *bulkPlacer) priceDetours(active []filling) {
+	const meanPrice = 2
+	outboundPrices := make([]float64, b.popCount)
+	for pop := range outboundPrices {
+		if outboundBps, inboundBps := b.sumSparePortCapacity(pop); outboundBps < inboundBps {
+			outboundPrices[pop] = 1
+		}
+	}
+	for index := range active {
+		if f := &active[index]; f.share < 1 {
+			price := meanPrice + outboundPrices[f.source] - outboundPrices[f.target]
+			f.share = detourShare * math.Sqrt(meanPrice/price)
+		}
 	}
 }
 
