@@ -20,7 +20,7 @@ const (
 	// lossMemory is how long a gap counts as recent.
 	lossMemory = 8 * time.Second
 	// From imminentLogOdds on a path with calls, the providers that they would move to are tested.
-	imminentLogOdds = -1
+	imminentLogOdds = 1
 	// accessSuspicionTime is how long traffic avoids an access path after a gap at doubtLogOdds.
 	accessSuspicionTime = 4 * time.Second
 )
@@ -42,6 +42,7 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 	}
 	if l.profile.Backbone && hasGap && state.logOdds < suspectLogOdds {
 		l.monitor.backgroundLossAt.store(now)
+		state.backgroundLossAt = now
 	}
 	if !l.profile.Backbone {
 		if hasGap && !state.isLossy && state.logOdds > doubtLogOdds {

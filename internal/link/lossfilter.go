@@ -12,7 +12,7 @@ var (
 	// The first half must cause no verdict, and the second half must.
 	lossRates = [...]struct{ rate, weight float64 }{
 		{1e-6, 0.8}, {0.001, 0.08}, {0.004, 0.06}, {0.009, 0.06},
-		{0.02, 0.008}, {0.04, 0.008}, {0.1, 0.004}, {0.3, 0.004},
+		{0.02, 0.008}, {0.04, 0.008}, {0.1, 0.002}, {0.3, 0.0005},
 	}
 	burstLengths = [...]struct{ length, weight float64 }{{1, 0.6}, {2, 0.3}, {4, 0.1}, {8, 0.001}}
 	lossLevels   = buildLossLevels()

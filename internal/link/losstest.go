@@ -33,6 +33,8 @@ type lossTest struct {
 	// inFlightCount probes are unacknowledged.
 	inFlightCount           float64
 	linkHintAt, lastTrainAt time.Duration
+	// backgroundLossAt is when this path last set Monitor.backgroundLossAt.
+	backgroundLossAt time.Duration
 }
 
 func (l *Link) hasTraffic(now time.Duration) bool { return now-l.lastTrafficAt < trafficMemory }
@@ -47,7 +49,7 @@ func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) 
 	if !state.isLossy && !state.isSuspect || !l.delivers(current) || !l.isTestAllowed(now) {
 		return
 	}
-	switch priority, needsProbes := current.getTestPriority(now); {
+	switch priority, needsProbes := l.getTestPriority(now, current); {
 	case !needsProbes:
 	case now < state.lastTrainAt+trainInterval:
 		actions.pollBy(state.lastTrainAt + trainInterval)
@@ -64,18 +66,22 @@ func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) 
 
 // getTestPriority ranks p by the odds that its verdict is wrong, and by what that would cost. It needs no
 // more probes once those in flight would settle the question by arriving.
-func (p *path) getTestPriority(now time.Duration) (priority probePriority, needsProbes bool) {
+func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriority, needsProbes bool) {
 	state := &p.loss
 	projectedLogOdds := state.filter.projectLogOdds(state.inFlightCount)
+	isProbablyClean := state.logOdds < doubtLogOdds && state.hints == lossHints{}
 	switch {
 	case state.isUnconfirmed:
 		return probePriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-hintLogOdds
 	case state.isLossy: // Each clean round trip doubles the distance from retestLogOdds.
 		return probePriority{-state.logOdds, state.logOdds > recoveringLogOdds}, projectedLogOdds > max(2*state.logOdds-retestLogOdds, cleanLogOdds-1)
 	case p.mayLoseCalls(now):
-		return probePriority{risk: projectedLogOdds + callRisk}, projectedLogOdds > cleanLogOdds
+		// Otherwise background loss on many paths with calls would hold the node at its ceiling.
+		backgroundAt := l.monitor.backgroundLossAt.load()
+		hasBackgroundElsewhere := now-backgroundAt < lossMemory && backgroundAt != state.backgroundLossAt
+		return probePriority{projectedLogOdds + callRisk, isProbablyClean && hasBackgroundElsewhere}, projectedLogOdds > cleanLogOdds
 	}
-	return probePriority{projectedLogOdds, state.logOdds < doubtLogOdds && state.hints == lossHints{}}, projectedLogOdds > negligibleLogOdds
+	return probePriority{projectedLogOdds, isProbablyClean}, projectedLogOdds > negligibleLogOdds
 }
 
 // isTestAllowed keeps the thousands of access links of a lossy provider from all testing it. They

@@ -182,7 +182,7 @@ func TestLossStatistics(t *testing.T) {
 			var times, timesAfterLoss []time.Duration
 			probeCount := 0
 			for seed := range *lossSeeds {
-				call := newCallLink(1000 + seed)
+				call := newCallLink(10_000 + seed)
 				call.conditions = gilbertLoss{percent: loss[0], burstLength: loss[1]}
 				times = append(times, call.runUntil(time.Minute, call.isLossy))
 				timesAfterLoss = append(timesAfterLoss, call.now-call.firstLossAt)
@@ -194,7 +194,7 @@ func TestLossStatistics(t *testing.T) {
 				count, _ := slices.BinarySearch(times, limit)
 				return 100 * float64(count) / float64(len(times))
 			}
-			t.Logf("median %v, max %v; within 3 s %.1f%%, 5 s %.1f%%, 1 min %.1f%%; after the first loss %v, p99 %v; %d probes",
+			t.Logf("median %v, max %v; within 3 s %.2f%%, 5 s %.2f%%, 1 min %.2f%%; after the first loss %v, p99 %v; %d probes",
 				times[len(times)/2], slices.Max(times), getPercentWithin(3*time.Second), getPercentWithin(5*time.Second),
 				getPercentWithin(time.Minute), timesAfterLoss[len(times)/2], timesAfterLoss[len(times)*99/100], probeCount/len(times))
 		})

@@ -11,10 +11,10 @@ import (
 const (
 	// A gap makes a path suspect from suspectLogOdds. A suspicion and a verdict end at cleanLogOdds.
 	suspectLogOdds, cleanLogOdds = -5, -10
-	// A path becomes lossy at lossyLogOdds. With a hint, hintedLogOdds suffice where an error moves no call.
-	lossyLogOdds, hintedLogOdds = 4, 3
+	// A path becomes lossy at lossyLogOdds. With a hint, hintedLogOdds suffice, or hintedCallLogOdds under calls.
+	lossyLogOdds, hintedLogOdds, hintedCallLogOdds = 5, 3, 4
 	// From sweepLogOdds, a verdict is certain enough to start a sweep.
-	sweepLogOdds = 5
+	sweepLogOdds = 6
 	// A hint sets even odds at wire.ScopeManyPaths, and hintLogOdds at wire.ScopeAllPaths.
 	hintLogOdds = 4
 )
@@ -106,14 +106,16 @@ func (v *lossVerdict) applyHints(hints lossHints, hasBackgroundLoss bool) {
 
 func (v *lossVerdict) isVerdictWrong(hasGap, needsOwnGap bool) bool {
 	switch scope := v.hints.getScope(v.isLossy); {
-	case v.isLossy && scope == wire.ScopeAllPaths:
+	case v.isLossy && (scope == wire.ScopeAllPaths || v.isUnconfirmed):
 		return v.logOdds <= -hintedLogOdds
 	case v.isLossy:
 		return v.logOdds <= cleanLogOdds
-	case scope != wire.ScopeFewPaths && !needsOwnGap:
-		return v.logOdds >= hintedLogOdds
+	case scope == wire.ScopeFewPaths:
+		return hasGap && v.logOdds >= lossyLogOdds
+	case needsOwnGap:
+		return hasGap && v.logOdds >= hintedCallLogOdds
 	}
-	return hasGap && v.logOdds >= lossyLogOdds
+	return v.logOdds >= hintedLogOdds
 }
 
 // expire is for a path that may get no retests, so that no samples would end its verdict.
