@@ -52,12 +52,32 @@ own PoPs. A further step now moves such detours, and is undone unless the utilit
 | That, with PoPs counted as full earlier | 96.0 to 96.5 |
 | That, with weights to the eighth power, or with delay nearly ignored | 96.7 |
 
-The target of 97% is still missed. The rest seems to be the reference's own unfairness: its bins double in size, so
+The target of 97% was still missed. The rest seemed to be the reference's own unfairness: its bins double in size, so
 it may give one pair nearly twice the rate of another for more throughput. Against bins that grow by 19%, each worth
 1.6 times less, the solver has 99.6% and at worst 98.1%. The benchmark keeps the harder reference.
 
 Of 500 property seeds, the step makes one more fail: in seed 315, a second solve changes a limit but no planned rate.
 Seed 348 fails with and without it, on a route of 1 bit/s.
+
+## Pricing detours
+
+Transit takes the same rate from both directions of a PoP's ports. Once one direction is full, the rest of the other is
+useless to other pairs. So a detour costs one unit of transit capacity at its transit PoP, and one more at each of its own two
+PoPs where it uses the fuller direction: a price of 1 to 3. The reference's bins double in size and are each worth a quarter, so
+it gives rates in proportion to the price to the power −0.5. The solver gave all detours the same rate.
+
+Filling now recomputes these prices at each level. Median and worst of 20 seeds; the last column is the smallest rate of a limited pair:
+
+| Weight of a detour | Overload | All pairs | Smallest rate under overload (Mbit/s) |
+| --- | --- | --- | --- |
+| Constant | 96.6, 94.9 | 97.7, 95.6 | 58.7, 37.9 |
+| Price to the power −0.25 | 97.8, 96.3 | 97.7, 95.7 | 58.5, 37.9 |
+| **Price to the power −0.5** | **98.7, 97.5** | 97.7, 95.8 | 53.8, 38.0 |
+| That, and 0.71 of the weight for a direct demand between two overloaded PoPs | 98.7, 97.4 | 98.0, 96.1 | 52.7, 37.8 |
+
+The throughput has a cost: the smallest pair gets 8% less at the median. The last row was rejected, because it gives up equal shares
+of a port for 0.3 points. So single seeds with demand on all pairs stay under 97%. Pricing took under 1% of the profile samples of a full
+solve, in three runs on shared cores. Of 500 property seeds, the same two fail with and without it; both failures seen with it are about latency demands.
 
 ## Whole flows
 
