@@ -218,8 +218,9 @@ func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flo
 	if f == nil {
 		a.flowCounts[key.tenant]++
 		f = &flow{flowKey: key, rateBps: a.meanFlowBps, measuredBytes: uint64(firstBytes), measuredAt: now}
-		if f.rateBps == 0 {
-			f.rateBps = initialRateBps
+		if f.rateBps == 0 { // All flows return at once after a drain, so too low a rate overfills the first route.
+			const callPacketsPerSecond = 50
+			f.rateBps = max(initialRateBps, 8*callPacketsPerSecond*float64(firstBytes))
 		}
 		f.aggregate.Store(a)
 		f.lastPacketAt.Store(int64(now))
