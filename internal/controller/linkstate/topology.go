@@ -57,19 +57,6 @@ func lowerCapacity(capacityBps *float64, measuredBps uint64) {
 	}
 }
 
-// hasWideFailure reports whether many pairs of PoPs have just lost a path, as to a cable cut.
-func (d *Database) hasWideFailure(now time.Time) bool {
-	pairCount, start := 0, now.Add(-ReportTimeout)
-	for _, pop := range d.pops {
-		for to := range pop.peers {
-			if pop.peers[to].failedAt.After(start) {
-				pairCount++
-			}
-		}
-	}
-	return pairCount > len(d.pops)
-}
-
 func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 	for from, pop := range d.pops {
 		for to := range pop.peers {
@@ -80,24 +67,6 @@ func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 					path.State, path.HasRecovered = status.states[provider], hasRecovered
 					path.Suspect = pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless
 					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
-				}
-			}
-		}
-	}
-}
-
-// anticipateVerdicts applies during a wide failure. A missed probe is then far more likely part of it
-// than a lost datagram, and a single dead path that still looks up attracts the routes of all the others.
-func (d *Database) anticipateVerdicts(topology *solver.Topology, now time.Time) {
-	for from, pop := range d.pops {
-		for to := range pop.peers {
-			hasFailed := now.Sub(pop.peers[to].failedAt) < ReportTimeout
-			for provider := range topology.ProviderCount {
-				path, reverse := topology.Path(from, to, provider), topology.Path(to, from, provider)
-				if path.State == solver.PathDown {
-					reverse.Suspect = reverse.Suspect || hasFailed
-				} else if pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless {
-					path.State, reverse.State = solver.PathDown, solver.PathDown
 				}
 			}
 		}

@@ -108,6 +108,29 @@ func TestProviderOutageIsRepairedWithinOneSecondAndThreeEpochs(t *testing.T) {
 	})
 }
 
+func TestCableCutIsRepairedInOneEpochBeforeAnyVerdictOnItsLongPaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const popCount = 12
+		model := plannertest.NewModel(t, solvertest.NewMesh(popCount, 1e8, 1e9, func(_, _, provider int) int32 { return 10_000 << provider }))
+		model.ElectLeader("")
+		model.Run(5 * time.Second)
+		// Provider 0 has its verdicts at once, and provider 1 is silent.
+		solvertest.SetProviderState(model.Topology, 0, solver.PathDown)
+		model.EditReport = func(report *controlv1.Report) bool {
+			for row := 0; row < len(report.Paths.States); row += solvertest.ProviderCount - 1 {
+				report.Paths.States[row] = controlv1.PathState_PATH_STATE_SUSPECT
+			}
+			return true
+		}
+		model.EpochCount = 0
+		model.Run(600 * time.Millisecond)
+		assert.Equal(t, 1, model.EpochCount)
+		for id, table := range model.Tables {
+			assert.EqualValues(t, 2, table.Find(id%popCount+1, solvertest.Voice).Routes[0].Segments[1].Provider())
+		}
+	})
+}
+
 func sumBulkLimits(model *plannertest.Model, ingress, egress wire.PoPID) (limitBps float64) {
 	for _, planned := range model.Tables[ingress].Find(egress, solvertest.Bulk).Routes {
 		limitBps += float64(planned.LimitBps)

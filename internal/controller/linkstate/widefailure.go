@@ -1,0 +1,76 @@
+package linkstate
+
+import (
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/solver"
+)
+
+// Idle paths show a cable cut one by one, as each misses its probe (journal/cable-cut.md).
+const (
+	// maxDiscoveryTime covers a probe interval and the reports after it.
+	maxDiscoveryTime = 800 * time.Millisecond
+	// discoveryIdleTime without a new silent path ends the discovery.
+	discoveryIdleTime = 100 * time.Millisecond
+)
+
+// discovery is a period in which PoPs report many more silent paths than loss explains.
+type discovery struct{ startedAt, extendedAt time.Time }
+
+// trackDiscovery must precede storeSamples.
+func (d *Database) trackDiscovery(from int, columns *controlv1.PathColumns, now time.Time) {
+	suspectCount, hasNewSuspect := 0, false
+	for row := range d.iterateRows(from, columns) {
+		if row.isSuspect {
+			reverse := &d.pops[row.peerIndex].peers[from]
+			suspectCount++
+			hasNewSuspect = hasNewSuspect || !d.pops[from].peers[row.peerIndex].isSuspect[row.provider] &&
+				!reverse.isSuspect[row.provider] && reverse.status.states[row.provider] != solver.PathDown
+		}
+	}
+	if !hasNewSuspect || suspectCount <= max(len(columns.GetStates())/16, 2*d.declared.ProviderCount) {
+		return
+	}
+	if now.Sub(d.discovery.extendedAt) > ReportTimeout {
+		d.discovery.startedAt = now
+	}
+	d.discovery.extendedAt = now
+}
+
+// GetDiscoveryDelay returns how long a solve should wait for the extent of a failure, if that is positive.
+// An earlier one would move the routes to the dead paths that are not yet known, and delay the next.
+func (d *Database) GetDiscoveryDelay(now time.Time) time.Duration {
+	return min(d.discovery.startedAt.Add(maxDiscoveryTime).Sub(now), d.discovery.extendedAt.Add(discoveryIdleTime).Sub(now))
+}
+
+// hasWideFailure reports whether more pairs have just lost a path than the failure of one PoP explains.
+func (d *Database) hasWideFailure(now time.Time) bool {
+	pairCount, start := 0, now.Add(-ReportTimeout)
+	for _, pop := range d.pops {
+		for to := range pop.peers {
+			if pop.peers[to].failedAt.After(start) {
+				pairCount++
+			}
+		}
+	}
+	return pairCount > 2*len(d.pops)
+}
+
+// anticipateVerdicts applies during a wide failure. A missed probe is then far more likely part of it
+// than a lost datagram, and a single dead path that still looks up attracts the routes of all the others.
+func (d *Database) anticipateVerdicts(topology *solver.Topology, now time.Time) {
+	for from, pop := range d.pops {
+		for to := range pop.peers {
+			hasFailed := now.Sub(pop.peers[to].failedAt) < ReportTimeout
+			for provider := range topology.ProviderCount {
+				path, reverse := topology.Path(from, to, provider), topology.Path(to, from, provider)
+				if path.State == solver.PathDown {
+					reverse.Suspect = reverse.Suspect || hasFailed
+				} else if pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless {
+					path.State, reverse.State = solver.PathDown, solver.PathDown
+				}
+			}
+		}
+	}
+}
