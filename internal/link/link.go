@@ -51,9 +51,9 @@ func (s ProviderSet) All() iter.Seq[wire.ProviderID] {
 
 // Link is one node's view of all paths to and from one peer. It is not safe for concurrent use.
 type Link struct {
-	monitor      *Monitor
-	profile      Profile
-	hasHeartbeat bool
+	monitor   *Monitor
+	profile   Profile
+	heartbeat Heartbeat
 	// phase offsets the probe schedule, so that a node's probes are spread evenly in time.
 	phase time.Duration
 	paths []*path
@@ -123,9 +123,20 @@ func New(monitor *Monitor, phase time.Duration) *Link {
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) { l.profile = profile }
 
-// SetHeartbeat sets whether every path is probed fast enough to detect the failure of a whole
-// port. Poll must follow.
-func (l *Link) SetHeartbeat(isEnabled bool) { l.hasHeartbeat = isEnabled }
+// Heartbeat is what a link's extra probes of every path must detect.
+type Heartbeat uint8
+
+// Heartbeats.
+const (
+	NoHeartbeat Heartbeat = iota
+	// BackboneHeartbeat shows a PoP that it is cut off.
+	BackboneHeartbeat
+	// PortHeartbeat also shows the failure of a port, fast enough for calls if the node has any.
+	PortHeartbeat
+)
+
+// SetHeartbeat changes the link's heartbeat. Poll must follow.
+func (l *Link) SetHeartbeat(heartbeat Heartbeat) { l.heartbeat = heartbeat }
 
 // SetProviders sets the providers that both nodes have a port on, and those of them that are
 // drained at either end. It keeps the state of the remaining paths. Poll must follow.

@@ -60,7 +60,7 @@ func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
 func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
 	measureTimeouts := func(lateness, backlog time.Duration) (timeouts peerTimeouts) {
 		silent, now := newSilentLink(), lastDeliveryAt+60*time.Millisecond
-		silent.peerLateness, silent.hasHeartbeat = lateness, true
+		silent.peerLateness, silent.heartbeat = lateness, PortHeartbeat
 		for ; silent.hasAlivePath() && now < lastDeliveryAt+2*time.Second; now += Tick {
 			if silent.Poll(now, now-backlog, &Actions{}); timeouts.silent == 0 && silent.selection.IsSilent() {
 				timeouts.silent = now - lastDeliveryAt

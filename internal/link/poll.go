@@ -198,9 +198,9 @@ func (l *Link) planHeartbeat(now time.Duration, current *path, actions *Actions)
 	switch {
 	case l.profile.Backbone && current.carriesExpedited(now):
 		interval = pauseInterval
-	case !l.hasHeartbeat:
+	case l.heartbeat == NoHeartbeat:
 		return
-	case l.monitor.HasExpeditedTraffic(now):
+	case l.heartbeat == PortHeartbeat && l.monitor.HasExpeditedTraffic(now):
 		interval = heartbeatInterval
 	default:
 		interval = slowHeartbeatInterval

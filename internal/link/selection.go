@@ -165,7 +165,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
 		l.selection |= selectionInDoubt
 	}
-	if l.check.isSilent && (l.hasHeartbeat || l.hasExpeditedTraffic(now)) {
+	if l.check.isSilent && (l.heartbeat != NoHeartbeat || l.hasExpeditedTraffic(now)) {
 		l.selection |= selectionSilent
 	}
 	if releaseAt := l.peerDamper.ReleaseTime(); now < releaseAt {

@@ -108,8 +108,10 @@ func (p *Peer) Configure(config *PeerConfig) {
 	p.node.pollSoon(p)
 }
 
-// SetHeartbeat turns the fast probes that detect the failure of a port on or off.
-func (p *Peer) SetHeartbeat(isEnabled bool) { p.updateLink(func() { p.link.SetHeartbeat(isEnabled) }) }
+// SetHeartbeat is link.Link.SetHeartbeat.
+func (p *Peer) SetHeartbeat(heartbeat link.Heartbeat) {
+	p.updateLink(func() { p.link.SetHeartbeat(heartbeat) })
+}
 
 // SetProbeAdmission is link.Link.SetProbeAdmission. admitsProbes must not call the peer.
 func (p *Peer) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {

@@ -70,9 +70,9 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	}
 }
 
-// isIsolated reports whether the links to the nearest PoPs have failed, the first sign of losing the backbone.
+// isIsolated reports whether the nearest PoPs are silent or down, the first sign of losing the backbone.
 func (n *Node) isIsolated() bool {
-	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.State != failover.Failed })
+	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.State != failover.Failed && !peer.link.IsSilent })
 }
 
 func (n *Node) refreshBackbone() {

@@ -2,6 +2,7 @@ package pop
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 
 // heartbeats is guarded by Node.backboneMutex.
 type heartbeats struct {
-	// nearest holds the nearest reachable PoPs. peers has a site in place of each distant one.
+	// nearest holds the nearest reachable PoPs. peers also has a site for each distant one.
 	nearest []*neighbor
 	peers   []*mesh.Peer
 	// waitingSites have yet to take their turn in this round.
@@ -39,16 +40,16 @@ func (n *Node) rotateHeartbeats(ctx context.Context) {
 }
 
 func (n *Node) selectHeartbeatPeers() {
-	var peers []*mesh.Peer
+	assigned := map[*mesh.Peer]link.Heartbeat{}
 	for _, near := range n.heartbeats.nearest {
-		if site := n.takeHeartbeatSite(near.link.RoundTrip - minSiteGain); site != nil && !slices.Contains(peers, site) {
-			peers = append(peers, site)
-		} else {
-			peers = append(peers, near.peer)
+		assigned[near.peer] = link.PortHeartbeat
+		if site := n.takeHeartbeatSite(near.link.RoundTrip - minSiteGain); site != nil && assigned[site] == link.NoHeartbeat {
+			assigned[near.peer], assigned[site] = link.BackboneHeartbeat, link.PortHeartbeat
 		}
 	}
+	peers := slices.Collect(maps.Keys(assigned))
 	for _, peer := range slices.Concat(n.heartbeats.peers, peers) {
-		peer.SetHeartbeat(slices.Contains(peers, peer))
+		peer.SetHeartbeat(assigned[peer])
 	}
 	n.heartbeats.peers = peers
 }
