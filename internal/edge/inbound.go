@@ -36,7 +36,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 	case wire.RecordPacket:
 		record, reason := peer.AcceptPacket(value)
 		if reason == drop.None {
-			record.Packet, reason = r.hedges.AcceptPacket(record.Packet)
+			record.Packet, reason = r.hedges.AcceptPacket(r.Now(), record.Packet)
 		}
 		if reason == drop.None {
 			r.writePacket(record.Packet)

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"sync"
+	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/wire"
@@ -10,6 +11,9 @@ import (
 // hedgeGenerationSize bounds a HedgeFilter to about 4 MiB. It remembers at least that many packets,
 // and 64 times as many from a busy sender, whose tags are consecutive.
 const hedgeGenerationSize = 1 << 16
+
+// maxCopyLag bounds the time between the copies of a packet: a stall, and a difference in delay.
+const maxCopyLag = 2 * maxMessageAge
 
 // TagPacket returns packet with a hedge tag, valid until the next call. It keeps a tag that packet has.
 func (w *Worker) TagPacket(packet []byte) []byte {
@@ -27,22 +31,31 @@ type HedgeFilter struct {
 	mutex sync.Mutex
 	// These map a tag divided by 64 to a bitmap of the remainders seen.
 	current, previous map[uint64]uint64
+	completeAt        time.Duration
+}
+
+// Start notes that another filter may have served the site until now. No tagged packet passes for as
+// long as that one may have delivered its other copy.
+func (f *HedgeFilter) Start(now time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.completeAt = now + maxCopyLag
 }
 
 // AcceptPacket returns data without its tag, if it has one.
-func (f *HedgeFilter) AcceptPacket(data []byte) ([]byte, drop.Reason) {
+func (f *HedgeFilter) AcceptPacket(now time.Duration, data []byte) ([]byte, drop.Reason) {
 	tag, packet := wire.CutHedgeTag(data)
-	if tag != 0 && !f.addTag(tag) {
+	if tag != 0 && !f.addTag(now, tag) {
 		return nil, drop.SecondCopy
 	}
 	return packet, drop.None
 }
 
-func (f *HedgeFilter) addTag(tag uint64) (isNew bool) {
+func (f *HedgeFilter) addTag(now time.Duration, tag uint64) (isNew bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	word, bit := tag/64, uint64(1)<<(tag%64)
-	if (f.current[word]|f.previous[word])&bit != 0 {
+	if now < f.completeAt || (f.current[word]|f.previous[word])&bit != 0 {
 		return false
 	}
 	if f.current == nil || len(f.current) == hedgeGenerationSize {

@@ -14,11 +14,11 @@ func TestHedgeFilterPassesOneCopyOfEachPacket(t *testing.T) {
 	for range 2 { // A host may send the same bytes twice.
 		tagged := sender.TagPacket(packet)
 		for _, data := range [][]byte{packet, tagged} {
-			accepted, reason := filter.AcceptPacket(data)
+			accepted, reason := filter.AcceptPacket(0, data)
 			assert.Equal(t, drop.None, reason)
 			assert.Equal(t, packet, accepted)
 		}
-		_, reason := filter.AcceptPacket(sender.TagPacket(tagged))
+		_, reason := filter.AcceptPacket(0, sender.TagPacket(tagged))
 		assert.Equal(t, drop.SecondCopy, reason)
 	}
 }
@@ -27,8 +27,8 @@ func TestHedgeFilterIsBoundedAndRemembersOneGeneration(t *testing.T) {
 	var filter HedgeFilter
 	const tagCount = 2*hedgeGenerationSize + 1
 	for index := range uint64(tagCount) {
-		filter.addTag(64 * index)
+		filter.addTag(0, 64*index)
 	}
-	assert.False(t, filter.addTag(64*(tagCount-hedgeGenerationSize)))
+	assert.False(t, filter.addTag(0, 64*(tagCount-hedgeGenerationSize)))
 	assert.Equal(t, hedgeGenerationSize+1, len(filter.current)+len(filter.previous))
 }

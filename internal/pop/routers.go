@@ -22,6 +22,7 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 		return nil
 	}
 	if attached := h.sites.find(site.ID); attached != nil && attached.tunnel != nil {
+		attached.hedges.Start(h.mesh.Now()) // The router may be back from its other PoP.
 		return attached.tunnel
 	}
 	if !slices.Contains(site.PoPs, h.id) {
@@ -34,6 +35,7 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 		return nil
 	}
 	attached.tunnel = tunnel
+	attached.hedges.Start(h.mesh.Now())
 	h.attachSite(attached, site)
 	return tunnel
 }
@@ -99,7 +101,7 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 // sendSitePacket sends a valid IP packet, which may have a hedge tag, to the site's edge or router.
 func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet []byte) drop.Reason {
 	if site.tunnel != nil {
-		untagged, reason := site.hedges.AcceptPacket(packet)
+		untagged, reason := site.hedges.AcceptPacket(w.Now(), packet)
 		if reason != drop.None {
 			return reason
 		}

@@ -81,6 +81,7 @@ type siteProcess struct {
 	object     *v1.Site
 	privateKey *ecdh.PrivateKey
 	queue      *tun.MemoryQueue
+	stop       func()
 	node       *edge.Node
 	assignment atomic.Pointer[v1.Assignment]
 	// otherPackets holds the delivered packets that belong to no flow.
@@ -357,5 +358,5 @@ func (b *backbone) startEdge(index int) {
 		Listen: b.wrapBusyListen(len(b.pops)+index%edgeProcessCount, false), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)
-	b.startTask(process.node.Run)
+	process.stop = b.startTask(process.node.Run)
 }

@@ -84,3 +84,17 @@ func TestFullSizePacketsAreHedged(t *testing.T) {
 		b.assertMaxGap(observeFlows(flows, time.Second, b.pops[lhr].stop), 500*time.Millisecond)
 	})
 }
+
+// receivePacket fails the test on a repeated packet.
+func TestRestartedEdgeRepeatsNoHedgedPacket(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 44, popCount: 5}, func(b *backbone) {
+		b.startFlow(voice, lhr, iad)
+		time.Sleep(2 * time.Second)
+		go b.pausePoP(lhr, 700*time.Millisecond)
+		time.Sleep(470 * time.Millisecond)
+		b.sites[iad].stop()
+		b.startEdge(iad)
+		time.Sleep(2 * time.Second)
+	})
+}
