@@ -217,7 +217,7 @@ func (l *Link) judgePeer(now time.Duration) time.Duration {
 	overdueAt = max(overdueAt, l.check.startedAt)
 	silentAt, downAt := overdueAt+max(timeouts.silent, l.getStallAllowance(now)), Never
 	if overdueCount == aliveCount {
-		downAt = max(overdueAt+timeouts.down, l.lastAckAt+maxStall)
+		downAt = max(overdueAt+timeouts.down, min(l.lastAckAt, overdueAt)+maxStall)
 	}
 	switch {
 	case downAt <= l.readAt:

@@ -62,7 +62,7 @@ func (p *path) isStillHeard(now time.Duration) bool {
 }
 
 func (l *Link) getConfirmedQuality(now time.Duration, p *path) Quality {
-	if !p.liveness.isAlive && now < p.getConfirmationTime() && !l.isPortDown(p) {
+	if !p.liveness.isAlive && now < p.getConfirmationTime() && !l.isPortDown(p) && l.hasAlivePath() {
 		return l.rankWorkingPath(now, p)
 	}
 	return l.rankPath(now, p)
