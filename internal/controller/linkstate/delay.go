@@ -19,6 +19,8 @@ const (
 	// noiseFactor converts the mean change between samples into a bound on their excess over the
 	// base delay. It is large because a reported minimum often repeats.
 	noiseFactor = 10
+	// A reported excess rests on a fraction of a second of jitter, so its peak is kept and decays by sample.
+	excessDecay = 0.9
 	// A rise above the noise is believed after riseSampleCount samples, or at once from stepMicros.
 	riseSampleCount = 3
 	stepMicros      = 8000
@@ -31,6 +33,7 @@ type delayFilter struct {
 	// minima holds the current and the previous window.
 	minima                  [2]float32
 	lastMicros, noiseMicros float32
+	excessMicros            float32
 	riseMinimum             float32
 	// sampleMicros is the latest sample. lastMicros is the same without an ignored rise.
 	sampleMicros              float32
@@ -44,9 +47,9 @@ func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
 	}
-	f.sampleMicros = micros
+	f.sampleMicros, f.excessMicros = micros, max(excessMicros, f.excessMicros*excessDecay)
 	// Otherwise whichever path has the traffic would look slowest, and calls would take turns on them.
-	if base := min(f.minima[0], f.minima[1]); micros <= base+excessMicros {
+	if base := min(f.minima[0], f.minima[1]); micros <= base+f.excessMicros {
 		micros = min(micros, base)
 	}
 	band := noiseFactor*f.noiseMicros + minDeadBandMicros
