@@ -53,3 +53,34 @@ maximum of flows with 2 packets a second.
 | Hedging | 1.8 s; 2.1 s, 4.6 s | |
 | The controller acts on missed probes | 1.9 s; 2.1 s, 2.2 s | 2.3 s; 2.6 s, 3.6 s |
 | Both fixes | 1.4 s; 1.6 s, 2.2 s. Again: 1.4 s; 1.6 s, 2.1 s | 1.5 s; 1.6 s, 2.1 s |
+
+## A timeline
+
+A later run took 3.3 s, so every report, solve and installation was logged. Each epoch's routes were then judged against the final topology.
+
+| Stage | Time, in the first traced run |
+| --- | --- |
+| A report reaches the leader | 80 to 100 ms at the median, 0.3 s at most. No control connection stalled. |
+| The leader knows that nearly every dead path has missed a probe | By 1.2 s |
+| It has the verdicts | 68% at 1.2 s, 88% at 1.6 s, 98% at 2.1 s, the last after 3.3 s |
+| One solve, with the epoch log | 0.3 to 0.6 s on the busy machine, and then 80 ms of coalescing |
+| An epoch reaches 99% of the PoPs | 0.16 to 0.26 s |
+
+The slowest flows waited for the last verdicts. The steps below are cumulative, one run each, and other parts changed between the last two.
+
+| Step | No route has a dead hop, at every PoP | Longest gap: voice, 2 packets/s |
+| --- | --- | --- |
+| At first | 2.9 s | 1.76 s, 2.64 s |
+| While many paths fail, a missed probe counts as down. Coalescing starts when a report arrives. The log is encoded in parallel (52 to 17 ms after a provider outage). | 1.9 s | 1.95 s, 2.24 s |
+| It counts for both directions, and no PoP is suspect meanwhile | 1.7 s | 1.66 s, 2.16 s |
+| The same, with slower solves | 2.4 s; all but 39 routes at 1.9 s | 1.81 s, 2.22 s |
+
+Partial knowledge is nearly useless. With 95% of the dead paths known, 80% of the affected routes were still dead, because the solver moves
+them to the rest. With 46% known, a solve repaired under 1%, and delayed the next by up to 0.3 s. The leader therefore waits while
+reports keep naming many new silent paths, for at most 0.8 s.
+
+Tried and not kept: shortest distances for each set of excluded providers, as bounds for the search of second copies. The solve after the cut went
+from 94 to 70 ms on idle cores, but every steady one from 34 to 43 ms.
+
+The trace also showed reports that took up to 0.8 s, a second after a provider outage. While a PoP copied its packets to all providers, the leader saw no
+gap, and so still requested the dead one when the copies ended. It now follows the copy that arrives first, and those reports take at most 0.16 s.

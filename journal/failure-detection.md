@@ -160,7 +160,7 @@ wake interval at each hop. The promise ranks above the target, so the tolerance 
 - **A rebind that is undone within a second** had the same symptom. The edge's next probe came from an address that the PoP still
   held, so it saw no change. It now checks all paths whenever it first hears a provider after a rebind.
 
-### Open: heavy jitter misleads the controller
+### Heavy jitter misled the controller
 
 The figures above have no controller. A real lab with one (12 PoPs, 30 calls) kept the stretch promise through 0.4% loss and
 through bursts, but broke it under 40 ms of jitter on all paths. In virtual time, five seeds of 30 s each:
@@ -173,8 +173,8 @@ through bursts, but broke it under 40 ms of jitter on all paths. In virtual time
 | 40 ms, reporting a minimum that rises only as fast as clocks drift while jitter can explain the rise | 3 |
 
 An idle path has two samples a second, and jitter that keeps the order raises even the minimum of a busy one. The slow minimum was
-not kept: it would hide a real rise of up to the jitter for minutes. The untried fix is to report each path's jitter, and
-have the planner move calls only for a gain that exceeds it.
+not kept: it would hide a real rise of up to the jitter for minutes. PoPs now report how much their jitter can explain
+([stretch-margin.md](stretch-margin.md#heavy-jitter)).
 
 ## Shortening a provider outage
 

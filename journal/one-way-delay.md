@@ -15,7 +15,7 @@ report, so drift between reports does not matter, and a PoP that sends no report
 
 The median jumps when the set of working paths changes. A minimum filter follows a fall at once and a rise
 late. After a jump, all paths into a PoP would have fallen while those out of it had not yet risen, and
-it would attract transit for no reason. So the filters see only the drift, from an alpha-beta tracker,
+it would attract transit for no reason. So the filters see only the drift, from a tracker ([late-hosts.md](late-hosts.md)),
 and the rest of the fit is applied to all paths at once. Negative delays are removed by lowering offsets,
 as in Johnson's reweighting, because clamping them would change the ranking.
 

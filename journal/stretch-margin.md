@@ -48,6 +48,10 @@ overtake each other, so on a busy path all of them wait behind a late one, and e
 its jitter can explain: three times the mean change between samples, less 8 ms. Subtracting 5, 10 and 13 ms gave 0, 1 and 0 failures in 10
 runs. The price is that a real rise within that bound goes unseen while the jitter lasts.
 
+After later changes to failure detection, 40 ms of jitter moved a call in 14 of 30 runs (`TestReactionStatistics`, 12 PoPs), and 2 broke the limit while stable.
+The bound rests on 16 samples, so one low report lets a rise through. With its peak kept and decaying, 8 runs moved a call and none broke the limit.
+Four times the jitter instead of three changed nothing, so the other moves are probably local failovers. At 5 and 20 ms, none of 10 runs moved a call.
+
 ## Gains that are not worth a hop
 
 On 97 machines in three regions, all routes between two regions were equal to within 2 ms. The solver took the exact minimum, so routes

@@ -1,0 +1,62 @@
+# Late hosts, near-ties and elections
+
+On 97 machines in three regions, up to 67% of all calls crossed one transit PoP, delays were published 2 to 3 ms below the truth,
+and each new leader rerouted up to 860 demands ([independent-check.md](independent-check.md)). Three causes give those symptoms in
+virtual time. How much each contributed on the real machines is not known.
+
+## Reproduction
+
+`TestLateHostsAttractNoCalls` runs the real planner on modeled reports. A tenth of the hosts are always late, and the others 2% of the time.
+
+| Lateness, with 120 PoPs and 3 seeds of 60 s | Round trip published too low by | Largest transit share | Mean PoPs per route | Reroutes in a leader's first second |
+| --- | --- | --- | --- | --- |
+| Random for each datagram, up to 40 ms | 0.7–1.1 ms | 20% | 2.2 | 0–6 |
+| Also standing queues that appear at once | 0.8–1.4 ms | 20% | 2.3–2.4 | 2–62 |
+| Standing queues that **grow** over seconds | 5–10 ms | 44–46% | 4.2–4.5 | 11–557 |
+
+The first suspect, timestamps in the PoPs, was wrong: by reading, a stall can only add to a delay there.
+
+## Causes and remedies
+
+1. **A growing queue in one direction looks like clock drift.** The tracker bounded steps, but followed ramps. Each minimum filter then kept
+   the low side of the swing, a busy path's indefinitely, and the late host became a shortcut. Clocks now have a Kalman filter, in which a
+   fit's error is the host's *lateness*: the median excess of its round trips over their minima. A pair's two delays also cannot add up
+   to less than its least round trip, which needs no clock.
+2. **Ties were broken alike for all pairs.** Round trips of 70, 100 and 220 ms put two ninths of the calls through the middle region, and all
+   took its marginally best PoP. Each pair now draws among the PoPs within 1%, for backups and second copies too.
+3. **Detours outlived their cause.** The first paths to recover attract their neighbors' traffic, which then is within 2% of the best and stays.
+   For 2 s after a recovery, a route now gives way to an equally fast one with fewer PoPs.
+
+A new leader also keeps every working route for its first 1.4 s. Each row lacks one change. There were 60 PoPs, 480 demands and 5 new seeds;
+cells are the mean / worst of the seeds' worst values.
+
+| Without | Cycle of 3 PoPs too low, ms | Transit share | Moves per minute | Moves in a leader's first second; next 9 s | Transit share after a cut is repaired |
+| --- | --- | --- | --- | --- | --- |
+| All of them | 6.6 / 7.3 | 43 / 56% | 939 / 1,550 | 57; 41 | 27 / 44% |
+| Kalman filter | 5.3 / 8.3 | 37 / 66% | 823 / 1,081 | 0; 76 | 8 / 13% |
+| Least round trip | 1.1 / 1.4 | 2 / 3% | 2 / 6 | 0; 7 | 6 / 7% |
+| Drawing among ties | 0.8 / 1.1 | 20 / 22% | 0 / 1 | 0; 7 | 8 / 12% |
+| Ending detours | 0.9 / 1.1 | 2 / 3% | 4 / 10 | 0; 14 | 17 / 20% |
+| The leader's 1.4 s | 0.9 / 1.1 | 2 / 3% | 4 / 10 | 7; 8 | 8 / 19% |
+| **Nothing** | 0.9 / 1.1 | 2 / 3% | 4 / 10 | 0; 14 | 6 / 12% |
+
+`TestRegionsWithLateHosts` runs real nodes with milder queues. With 24 PoPs and 5 seeds, a leader's first second rerouted 0 to 8
+demands before and none after. After a repaired cut, routes averaged 2.3 to 2.7 PoPs before and 2.2 to 2.4 after.
+
+## What failed
+
+- **Not publishing a rise that the host's lateness explains.** Unlimited, it hides a real rise on a noisy host for ever. Limited to 2.2 s, it
+  gave 14 moves a minute against 22, too little for a second mechanism.
+- **Lateness against the published delays**, or against a minimum that follows within two minutes. A host that is always late then
+  seems exact, and attracted 40% of the calls again.
+- **Hysteresis that grows with the lateness of a pair's ends.** It left about 4 moves per election, and routes of 20 times the best published delay.
+- **Trusting late fits three times less.** Real drift is then not learned, and cycles were up to 2.2 ms too low.
+- **Ending detours when a host's lateness ends.** No gain.
+
+## What is left
+
+The 1.4 s defer moves more than they prevent them. A new leader has no minimum from before a standing queue, so some of that host's own calls
+move afterwards. Waiting longer would break the stretch promise after a change that coincides with the election.
+
+A queue that delays *every* datagram for over 2 s is published as delay, path by path. The host's own calls may then move to
+the paths that are last: with real nodes, 48 demands made 11 to 34 moves in 20 s, as before.
