@@ -209,6 +209,10 @@ the TLB took 310 to 430 ns on this machine, and the target's whole budget is 2,5
 calls took 36% of the profile, or about 4 µs per packet. **The kernel alone exceeds the budget, and so does the user code alone.**
 With packets spread singly over 1,119 peers, the target is out of reach here. It needs longer bursts or a faster machine.
 
+The huge pages had a cost: collapsing the heap took the PoP's only core for up to a second, soon after its start. At 50,000
+packets a second, 11 of 12 first trials delivered only 4 to 94% in time, and another run lost 27% of the voice. Each collapse
+is now followed by a pause ten times as long. Six runs then delivered everything, with a voice p99 of 5 to 18 ms while it lasts.
+
 ### Eight workers behind one mutex
 
 A step to 900,000 packets a second collapsed 8 cores for 3 s, with half of their time idle. The guesses were key

@@ -25,6 +25,8 @@ const (
 	minResidentCount = pagesPerRegion * 3 / 4
 
 	scanInterval = 2 * time.Second
+	// A collapse blocks the threads that use its region, so a pause of pauseFactor times its duration follows.
+	pauseFactor = 10
 	// retryInterval is the least time between two collapses of a region. The runtime splits a huge page
 	// whenever it releases a part of it. That is rare, and even a needless collapse interrupts other cores.
 	retryInterval = 5 * time.Minute
@@ -43,6 +45,7 @@ func Run(ctx context.Context) {
 				collapseTimes[address] = time.Now()
 				// It may compact memory, and blocks threads that use the region for up to 4 ms. It fails before Linux 6.1.
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, regionSize, unix.MADV_COLLAPSE)
+				_ = ctxtime.Sleep(ctx, pauseFactor*time.Since(collapseTimes[address]))
 			}
 		}
 	}
