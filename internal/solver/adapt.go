@@ -36,7 +36,8 @@ func (s *searcher) needsReplacement(class Class, p *pair, list *hopList) bool {
 // isObsoleteDetour reports whether a route with fewer PoPs has become as fast as list. The first path that
 // recovers attracts the traffic of all its neighbors, and hysteresis would keep that there.
 func (s *searcher) isObsoleteDetour(class Class, p *pair, list *hopList) bool {
-	if !p.hasRecovered || class.IsBulk || list.hopCount == 1 {
+	// A clearly slower route is left to improvePlacement, which moves only the flows that fit elsewhere.
+	if !p.hasRecovered || class.IsBulk || list.hopCount <= 1 || !idleTolerance.accepts(s.computeCost(list), p.shortestCost) {
 		return false
 	}
 	replacement := s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
