@@ -11,9 +11,10 @@ const (
 	// maxProvenUtilization is the load, over a lower bound of the capacity, that needs no harder test.
 	// Padding adds 2 points to it.
 	maxProvenUtilization = 0.825
-	// After maxProofAge, two tests have been inconclusive, and the limit is lower by unprovenMargin.
-	maxProofAge    = 21 * testPeriod / 8
-	unprovenMargin = 0.035
+	// After maxProofAge, two tests have been inconclusive.
+	maxProofAge = 21 * testPeriod / 8
+	// The margin then rises by marginRise per update. Otherwise it falls by marginFall.
+	marginRise, marginFall, maxMargin = 0.02, 0.001, 0.12
 	// busyUtilization is the load from which a port tests its small paths too, and sends allowances.
 	busyUtilization = 0.4
 )
@@ -32,6 +33,8 @@ type resource struct {
 	estimate      estimate
 	// provenAt is the time of the last conclusive test.
 	provenAt time.Duration
+	// margin is the fraction of the capacity by which the limit is lower, because tests are inconclusive.
+	margin float64
 }
 
 // updateRates takes cumulative byte counts.
@@ -41,12 +44,20 @@ func (r *resource) updateRates(now, elapsed time.Duration, loadBytes, paddedByte
 	if r.load.getRate() < minCapacityBps && !r.estimate.isReduced() {
 		r.provenAt = now
 	}
+	if now-r.provenAt > maxProofAge {
+		r.margin = min(r.margin+marginRise, maxMargin)
+	} else {
+		r.margin = max(r.margin-marginFall, 0)
+	}
 }
 
 func (r *resource) recordQueue(queue measurement, isUrgent bool) {
 	// A link that is slower than its load overflows.
-	if (isUrgent || queue.rateBps*healthyFactor > r.load.getSustained()) && r.estimate.recordQueue(queue, isUrgent) {
-		r.provenAt = max(r.provenAt, queue.measuredAt)
+	if !isUrgent && queue.rateBps*healthyFactor < r.load.getSustained() || !r.estimate.recordQueue(queue, isUrgent) {
+		return
+	}
+	if r.provenAt = max(r.provenAt, queue.measuredAt); queue.relativeError < tolerance {
+		r.margin = 0
 	}
 }
 
@@ -88,10 +99,7 @@ func (r *resource) isBusy() bool { return r.load.getPeak() > r.estimate.getCapac
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
 	capacityBps := r.estimate.getCapacity()
-	limitBps := capacityBps*guardUtilization - guardMarginBps
-	if now-r.provenAt > maxProofAge {
-		limitBps -= capacityBps * unprovenMargin
-	}
+	limitBps := capacityBps*(guardUtilization-r.margin) - guardMarginBps
 	// The padding of the last second is less than that of the next if the level has risen.
 	const dutyCycle = float64(testDuration) / float64(time.Second)
 	nextPaddingBps := (r.getPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
