@@ -116,6 +116,9 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 	}
 	run.session = decoded.session
 	peer := run.session.peer
+	if run.session != peer.current.Load() {
+		w.confirmSession(run.session)
+	}
 	reception := &run.reception
 	header.AckRequest = max(header.AckRequest, reception.Header.AckRequest)
 	reception.Header = header
@@ -139,6 +142,17 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 		w.payloadKeys = nil
 	}
 	return drop.None
+}
+
+// confirmSession precedes the records of a session's first datagram, because it may reset the
+// window that would discard their second copies.
+func (w *Worker) confirmSession(opened *peerSession) {
+	opened.peer.mutex.Lock()
+	defer opened.peer.mutex.Unlock()
+	if !opened.isConfirmed {
+		opened.peer.confirmSession(w.now, opened)
+		w.schedulePoll(opened.peer, w.now)
+	}
 }
 
 func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, value []byte) drop.Reason {
@@ -200,10 +214,6 @@ func (w *Worker) finishRun(run *receiveRun) {
 // recordRun returns the time by which the peer must be polled.
 func (p *Peer) recordRun(now time.Duration, run *receiveRun) time.Duration {
 	pollAt := link.Never
-	if !run.session.isConfirmed {
-		p.confirmSession(now, run.session)
-		pollAt = now
-	}
 	if current := p.current.Load(); current == nil || current.Remote.BootID != run.session.Remote.BootID {
 		return pollAt
 	}
