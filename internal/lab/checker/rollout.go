@@ -75,6 +75,9 @@ func (c *checker) measureRepair(installedAt map[int]epochTimes, interval evidenc
 // that of before. It precedes after.Epoch if the ingress PoP installed several between the two packets.
 func (c *checker) findRepairEpoch(installed epochTimes, before, after evidence.StampRun) wire.Epoch {
 	repairEpoch := after.Epoch
+	if getIngress(before.Segments) != getIngress(after.Segments) {
+		return repairEpoch
+	}
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(installed))) {
 		if epoch >= after.Epoch {
 			continue

@@ -45,6 +45,8 @@ func TestRepairOfASparseFlowIsTheEpochThatReplacedItsList(t *testing.T) {
 	assert.Equal(t, wire.Epoch(3), c.findRepairEpoch(epochTimes{1: 0, 2: 0, 3: 0, 4: 0, 5: 0, 6: 0}, before, after))
 	assert.Equal(t, wire.Epoch(4), c.findRepairEpoch(epochTimes{1: 0, 4: 0, 5: 0}, before, after), "the PoP skipped epoch 3")
 	assert.Equal(t, wire.Epoch(5), c.findRepairEpoch(epochTimes{1: 0, 2: 0, 5: 0}, before, after), "the PoP skipped epochs 3 and 4")
+	before.Segments = newPath(0, 1, 2)
+	assert.Equal(t, wire.Epoch(5), c.findRepairEpoch(epochTimes{4: 0, 5: 0}, before, after), "the flow changed its ingress PoP")
 }
 
 func TestEnforcementEndsWithTheLastPacketToADeletedSite(t *testing.T) {
