@@ -222,3 +222,104 @@ counts no gaps, so its lossy paths then looked clean, and calls returned to them
 | Samples from a node that overflows are discarded | 0 | 0 |
 
 Two more runs of the second version collapsed before the fault began, and say nothing.
+
+## Fourth design: one Bayesian filter
+
+The third design kept a call on 2% loss in bursts of 2 for over 5 s in 1 of 10 runs. It had also grown a pool, an incident,
+a background meter, six kinds of round and four test budgets, each an approximation of a prior.
+
+### The limit
+
+2% in bursts of 2 has as many gaps as 1% independent loss, so the lengths of the gaps matter too. For each fault, the table takes the
+0.9% Gilbert model that is nearest by Bhattacharyya distance. The figures are a normal approximation for a test of fixed length that
+is wrong about 0.9% loss in 1 of 5,000 cases. The last columns assume 200 datagrams a second until the first gap, and then the node's
+whole ceiling: 1,000 probes and 3,000 a second.
+
+| Loss | Nearest burst length at 0.9% | Datagrams to miss 1 in 1,000 | Over 5 s, computed | Measured, third design | Now |
+| --- | --- | --- | --- | --- | --- |
+| 2% | 1 | 5,000 | under 0.001% | 0.1% | 0.2% |
+| 4% in bursts of 4 | 2.45 | 5,000 | 0.01% | 0.1% | 0 |
+| 2% in bursts of 2 | 1.6 | 12,700 | 0.13% | 10.5% | 0.6% |
+| 2% in bursts of 4 | 2.95 | 29,000 | 20% | not run | 16% |
+
+Each measurement has 1,000 seeds. Bursts of 4 would need over twice the ceiling, and more fill on healthy paths, because
+the first gap alone takes over 4 s in 2% of cases. The ceiling stayed. The computed test also spends 15,000 probes on every stray gap.
+The real one stops when the path looks clean, which is the likely cause of its other late runs; they were not traced.
+
+### The design
+
+A hidden Markov model over 32 levels gives the log odds L that a path loses 2% or more. Most of the old mechanisms follow from it:
+
+- A path that has shown 0.5% loss explains its own gaps, so it needs no budget for speculative tests.
+- Related paths shift L. The number of gaps for a verdict follows from that and the path's own background.
+- A path needs probes while L would still be in doubt if all those in flight arrived. That replaces the rounds, and the same
+  projection is the priority in the one test budget.
+- A lossy path's L decays, which replaces the retest timer.
+
+The fill keeps its own budget: it must shrink as scheduled probes grow, and the ceiling on tests must not.
+
+### Steps
+
+One path with a call, 2,000 seeds of 6 s. The first five rows had a 20 times smaller prior for loss, so their thresholds are not
+comparable with the later ones.
+
+| Test | 2% in bursts of 2, within 5 s | Wrong verdicts at 0.9%: independent, bursts of 4 |
+| --- | --- | --- |
+| Against 1%; L ≥ 3, less 0.05 per gap (a triangular test); clean at −12 | 98.8% | 0, 0 |
+| The same, clean at −14 | 99.15% | 0, 0 |
+| That with a constant L ≥ 1 | 98.9% | 0, 0 |
+| Against 0.9%, L ≥ 2 | 99.0% | 0, 0.05% |
+| Against 0.8%, L ≥ 4 | 99.2% | 0, 0.05% |
+| The larger prior, against 0.9%, L ≥ 3 | 99.4% | 0.2%, 0.1% |
+| The same with L ≥ 2 | 99.5% | 1.15%, 0.25% |
+
+The triangular test gained too little and was dropped. Whole backbones, in seconds on 6 to 12 seeds from 0; small differences mean nothing:
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| The projection in place of rounds | Provider at 2%: leave | 2.3 / 2.4 | 2.6 / 5.5 |
+| | Provider at 4%, slow flows: leave | 2.2 / 6.0 | 1.9 / 2.8 |
+| A verdict sweeps both directions, together with three lower thresholds | Provider at 2%: leave | 2.6 / 5.5 | 1.6 / 2.9 |
+| Hints allow for background loss that the node has seen | Halves with 0.3% background: added datagrams/s | 1,786 | 989 |
+| A link's hint always allows for it, and routine tests rank below all others | Provider at 4% beside 0.5%: settled | over 10 in 2 of 12 | 0.6 / 0.9 |
+| Every recovery of a confirmed verdict starts a sweep (with the row above) | Provider at 4% in bursts of 4: returned | 2.1 / 5.4 | 1.9 / 3.0 |
+| A sweep compares paths with the gap rate of its first one | The same at 30 PoPs, 3 seeds: leave | 3.2 / 4.2 | 2.9 / 3.3 |
+| Background loss elsewhere makes a weak suspicion routine, under calls too | 0.5% everywhere, 16 PoPs, 128 calls, 1 seed: added datagrams/s in the first 5 s (third design: 1,445) | 1,814 | 1,470 |
+
+In that last case a healthy PoP sent 4,187 datagrams a second in both designs.
+
+Both designs on seeds 5000 to 5023, before the last row and while a verdict needed L ≥ 4. Liveness rules changed between the two builds.
+
+| Fault | Settled (s), third | Fourth | Returned (s), third | Fourth | Added datagrams/s, third | Fourth |
+| --- | --- | --- | --- | --- | --- | --- |
+| One path, 2% in bursts of 2 | 2.5 / 7.3 | 1.3 / 3.0 | 2.6 | 2.4 | 187, 54 | 350, 39 |
+| One path, 3% | 0.9 / 1.5 | 0.5 / 0.8 | 1.4 | 1.5 | 116, 29 | 248, 27 |
+| A link, 4% in bursts of 4 | 1.8 / 3.1 | 1.9 / 3.1 | 2.5 / 3.6 | 2.0 / 3.0 | 576, 226 | 1,119, 103 |
+| A provider, 2% | 1.7 / 6.0 | 1.2 / 2.6 | 1.8 / 3.0 | 1.2 / 1.9 | 1,712, 669 | 1,447, 537 |
+| A provider, 4% in bursts of 4 | 1.8 / 2.7 | 1.2 / 2.3 | 2.6 / 3.3 | 1.8 / 3.5 | 1,753, 515 | 1,436, 540 |
+| A provider, 4% beside 0.5% | 0.6 / 3.8 | 0.6 / 1.1 | 1.4 / 2.8 | 0.9 / 1.7 | 2,543, 774 | 2,135, 602 |
+| A provider, 4%, slow flows | 1.6 / 2.0 | 1.4 / 1.9 | 1.9 / 3.3 | 1.3 / 2.1 | 517, 244 | 741, 405 |
+| Three providers, 4% | 1.2 / 1.5 | 1.1 / 2.4 | 2.2 / 2.8 | 1.6 / 2.1 | 2,815, 1,412 | 2,325, 790 |
+| Halves, 4% | 1.4 / 2.6 | 1.2 / 1.8 | 2.3 / 3.5 | 1.7 / 2.2 | 2,541, 753 | 2,033, 626 |
+
+### Failures and wrong guesses
+
+- Streaming 4,000 probes a second on a path with calls left up to a round trip's worth in flight after its verdict, while its
+  siblings got none. The projection was meant to fix that. It made the code shorter, but alone it made little faster.
+- A verdict that awaited confirmation had its L as its priority. A wrong one therefore sank below the retests and never ended.
+- A sweep first used each path's own likelihood ratio as its vote. The prior includes 30% loss, so 20 clean probes counted as strong
+  evidence, and 4% in bursts of 4 looked like loss on half of the paths.
+- With L ≥ 4, the onset of 0.9% loss on all paths moved a call in 3 of 24 runs, far more than the single path suggested. Traces
+  at 0.5% showed a few gaps close together taken for 30% loss, and hints passing that on. The threshold is now 5, heavy loss has
+  a smaller prior, siblings get their hint from L = 1 instead of −1, and an unconfirmed verdict ends at −3. These went in together.
+
+### What is left
+
+- The late runs of the first table.
+- The onset of background loss everywhere is worse than in the third design, which moved no call in 24 runs. Of two passes over 48 seeds at
+  0.9%, one had a call move in the first 5 s, within 10% stretch. The other had none, but 4 runs with a brief wrong verdict on idle paths.
+  Runs of one seed differ. 0.5% in bursts also costs half as many probes again.
+- One lossy path costs twice the probes in its first 5 s, because its sweep tests other paths until it has ruled out a wider fault.
+- A sweep needs one path's verdict first. The third design could also start one from pooled idle samples alone.
+- Two halves of 120 PoPs need about 100 probes on each of 119 links, which is 4 s of the ceiling at best. That size was not run.
+- No real lab has run with loss on this design.
