@@ -21,3 +21,20 @@ func TestTwoCopiesStayIndependentDuringAHoldDown(t *testing.T) {
 		}))
 	})
 }
+
+// Reordering lets a packet overtake the probes that start an edge's new session. receivePacket fails
+// the test on a repeated packet.
+func TestRestartedPoPDiscardsSecondCopiesFromTheFirstDatagram(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 45, popCount: 2, siteCount: 12}, func(b *backbone) {
+		sites := b.listSitesAt(iad)
+		b.network.isReordering.Store(true)
+		b.network.applyFault("{action: set_access, pop: iad, jitter_ms: 20}", sites...)
+		for _, site := range sites[1:] {
+			b.startFlow(trafficKind{trading.dscp, time.Millisecond, trading.packetSize}, site, sites[0])
+		}
+		time.Sleep(200 * time.Millisecond)
+		newPoPFailure(iad)(b)()
+		time.Sleep(time.Second)
+	})
+}
