@@ -71,8 +71,6 @@ type Link struct {
 	readAt, lastArrivalAt time.Duration
 	// confirmedAt is the latest confirmedAt of any path, and lastAckAt when one last advanced.
 	confirmedAt, lastAckAt time.Duration
-	// answeredUntil is when an immediate answer to the latest urgent datagram that has one was due.
-	answeredUntil time.Duration
 	// releasedAt is when the datagrams of the last silence left, if something beside this node held them.
 	releasedAt time.Duration
 	// resetAt is when the peer was first heard.
@@ -221,7 +219,7 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 // HandleAcks processes the acknowledgements of providers, which arrived together on provider
 // arrival. It returns the time by which Poll must be called.
 func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers ProviderSet, acks *[wire.MaxProviders]wire.Ack) time.Duration {
-	pollAt, answeredUntil := Never, l.answeredUntil
+	pollAt := Never
 	for provider := range providers.All() {
 		acked, ack := l.findPath(provider), acks[provider]
 		if acked == nil {
@@ -231,9 +229,6 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 		if acked.liveness.isPeerPortDown != ack.IsPortDown {
 			acked.liveness.isPeerPortDown, pollAt = ack.IsPortDown, now
 		}
-	}
-	if l.answeredUntil > answeredUntil {
-		pollAt = min(pollAt, l.getUrgentDeadline())
 	}
 	if providers.Len() < 2 {
 		return pollAt

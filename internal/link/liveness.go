@@ -109,11 +109,8 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest)
 
 // getDeadline returns when expected is overdue.
 func (l *Link) getDeadline(expected expectation) time.Duration {
-	switch {
-	case expected.urgentCount == 0:
+	if expected.urgentCount == 0 {
 		return expected.dueAt + normalMargin + l.peerLateness
-	case expected.dueAt <= l.answeredUntil+Tick: // A late peer is late on every provider.
-		return expected.dueAt + Tick
 	}
 	return expected.dueAt + l.ackTimer.getMargin()
 }
@@ -124,7 +121,6 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 	state := &acked.liveness
 	if oldest, ok := state.findUrgent(0); ok && oldest.sentAt <= sentAt {
 		l.ackTimer.addSample(now - oldest.dueAt)
-		l.answeredUntil = max(l.answeredUntil, sentAt+acked.delay.roundTrip)
 	}
 	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
 	if l.check.isSilent {
@@ -147,17 +143,6 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 	}
 	l.monitor.falseAlarmCount.Add(1)
 	return wasInterrupted
-}
-
-// getUrgentDeadline returns when the next path that is not under a check becomes overdue.
-func (l *Link) getUrgentDeadline() time.Duration {
-	deadline := Never
-	for _, current := range l.paths {
-		if expected, ok := current.liveness.findUrgent(0); ok && !l.check.overdue.Contains(current.provider) {
-			deadline = min(deadline, l.getDeadline(expected))
-		}
-	}
-	return deadline
 }
 
 // findUrgent returns the first urgent expectation that was sent after start.
@@ -196,14 +181,14 @@ func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
 
 // judgePeer decides whether the peer is silent or down, and returns when that may next change.
 func (l *Link) judgePeer(now time.Duration) time.Duration {
-	overdueAt, aliveCount, overdueCount, margin := Never, 0, 0, l.ackTimer.getMargin()
+	overdueAt, aliveCount, overdueCount := Never, 0, 0
 	for _, current := range l.paths {
 		if !current.liveness.isAlive {
 			continue
 		}
 		aliveCount++
-		if expected, ok := current.liveness.findUrgent(l.confirmedAt + time.Microsecond); ok && expected.dueAt+margin <= l.readAt {
-			overdueAt, overdueCount = min(overdueAt, expected.dueAt+margin), overdueCount+1
+		if expected, ok := current.liveness.findUrgent(l.confirmedAt + time.Microsecond); ok && l.getDeadline(expected) <= l.readAt {
+			overdueAt, overdueCount = min(overdueAt, l.getDeadline(expected)), overdueCount+1
 		}
 	}
 	if l.check.isUnanswered = overdueCount >= min(aliveCount, 2); !l.check.isUnanswered {
