@@ -192,7 +192,7 @@ Each row changes the first in one way, unless it says otherwise.
 | A remote PoP sends its heartbeats to its own sites | 4,414 | 100 / 168 / 234 | 21,200 | yes |
 | Heartbeats only to PoPs, as before | 4,809 | 100 / 190 / 285 | 20,100 | |
 | A margin of 15 ms once another provider has answered | 4,051 | 91 / 150 / 220 | 21,500 | |
-| The same with 5 ms | 3,931 | 90 / 149 / 219 | 21,500 | yes |
+| The same with 5 ms | 3,931 | 90 / 149 / 219 | 21,500 | no: commit `583b8cd`, reverted |
 | A margin of 15 ms always | 3,775 | 88 / 149 / 219 | 22,500 | no: it adds probes exactly when nodes are late |
 | A verdict after 22 ms instead of 42 | 4,337 | 100 / 160 / 234 | 21,200 | |
 | Heartbeats every 10 ms | 4,346 | 95 / 160 / 232 | 24,200 | |
@@ -201,7 +201,11 @@ Each row changes the first in one way, unless it says otherwise.
 | The margin of 5 ms, 22 ms, 10 ms and no backlog together | 3,591 | 84 / 140 / 201 | 25,600 | |
 
 On five other seeds, the margin of 5 ms took 4,355 packets to 3,909, and the p99 from 218 to 200 ms. At first it also shortened the
-timeout of silence, and the onset of jitter then hedged 8 of 12 flows. That timeout keeps the full margin.
+timeout of silence, and the onset of jitter then hedged 8 of 12 flows. With that fixed, it still failed under 40 ms of jitter, where
+providers overtake each other all the time: 12 PoPs sent about 31,000 datagrams a second instead of 21,000, and in 3 of 30 seeds a call changed
+its path two to four times. Without it, none changed more than once. Two runs at 120 PoPs showed no gain either, so I reverted it.
+
+With heartbeats to sites, five outages at 120 PoPs had a p99 of 164 to 204 ms, against 172 to 274 ms in seven without.
 
 Giving up every safety margin at once still leaves a p99 of 201 ms, so on late nodes the timers are not the limit. A hop that loses
 packets for 80 ms hides the packets of the 80 ms before it from the next failed hop. Only a copy made by a transit PoP could

@@ -64,6 +64,20 @@ The typical call gains 110 ms. The worst gains little: its gap is mostly the rou
 - A cable cut became slower, until two faults of the local detour were fixed ([cable-cut.md](cable-cut.md#the-local-detour)).
 - When the first copies of a stall arrive, the second copies have overtaken the earliest of them: 1.3% of voice was reordered in the run above, against 1.0%.
 
+## Faults that tests found later
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An edge that restarted during a PoP's stall delivered 14 packets twice | The filter is only in memory | A new filter passes no tagged packet for 2 s |
+| A sparse flow took 3.02 s to leave a PoP that could only receive | The PoP stayed ready until its farthest link was down, 2.1 s after the fault. A late acknowledgement of an old probe had restarted the 750 ms, and the verdict then waited a further round trip for confirmation. | The 750 ms start no later than the check, and a peer's verdict needs no confirmation |
+| A restarted PoP delivered both copies of a packet from an access link | Not hedging: a new session reset the window of copies *after* its first records | The session is confirmed first |
+
+For the second, I first blamed the heartbeats that had moved to sites. Slow heartbeats to the nearest PoPs did not change that run. They stayed,
+because they and a check of all links on their silence took the sparse gap for a PoP without any backbone from 1.5 to 1.0 s.
+
+Ten directed scenarios that ran at once on one machine, with stalls of 300 ms throughout, had no duplicate. Two broke a promise, and I traced neither:
+`rebind` had an outage of 3.9 s, and `flapping` a stretch of up to 1.9 with three providers down. Both pass in virtual time.
+
 ## What did not help
 
 Silence waits for twice the nodes' recent lateness. With half of that, and with none, one run each had maximum gaps of 407 to 417 ms and
