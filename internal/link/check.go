@@ -123,10 +123,11 @@ func (l *Link) planRetry(now time.Duration, current *path, actions *Actions) {
 	if now < state.retryUntil && actions.isDue(now, state.lastProbeAt, max(retryInterval, state.lastProbeAt-state.downAt)) {
 		state.needsProbe = true
 	}
-	if state.needsProbe {
-		state.needsProbe, state.lastProbeAt = false, now
+	if state.needsProbe && l.admitCheckProbe(now) {
+		state.lastProbeAt = now
 		l.requestAck(now, current, wire.AckImmediate, actions)
 	}
+	state.needsProbe = false
 	if state.trainLength > 0 {
 		train := &actions.LossTrains[current.provider]
 		train.DatagramCount, train.Request = max(train.DatagramCount, state.trainLength), wire.AckImmediate

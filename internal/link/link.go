@@ -67,6 +67,9 @@ type Link struct {
 	// These are from the peer's last wire.Ack.
 	peerLateness      time.Duration
 	isPeerOverflowing bool
+	// peerOverflowAt is when isPeerOverflowing was last true.
+	peerOverflowAt time.Duration
+	checkBudget    probeBudget
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
 	readAt, lastArrivalAt time.Duration
 	// confirmedAt is the latest confirmedAt of any path, and lastAckAt when one last advanced.
@@ -260,6 +263,9 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
 	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
+	if ack.IsOverflowing {
+		l.peerOverflowAt = now
+	}
 	// The path lost nothing: the peer was late, or the opposite direction failed.
 	if !acked.liveness.isAlive && ack.IsUninterrupted {
 		l.peerDamper.CancelFailure()

@@ -148,7 +148,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 		return
 	}
 	l.replaceFailedTurn(now, current, actions)
-	if !current.liveness.isAlive {
+	if !current.liveness.isAlive && !l.isOverflowing(now) {
 		interval = min(interval, downProbeInterval)
 	}
 	isDue := now >= current.nextProbeAt
@@ -159,7 +159,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	}
 	// No packet waits for the answer, so it is not urgent.
 	request, expected := wire.AckImmediate, wire.AckNormal
-	if l.profile.Backbone && current.liveness.isAlive {
+	if l.profile.Backbone && (current.liveness.isAlive || !l.admitCheckProbe(now)) {
 		request, expected = wire.AckNone, wire.AckNone
 		l.monitor.steadyBudget.spend(now, 1, steadyProbeRate, 2*steadyProbeBurst)
 	}
@@ -246,16 +246,17 @@ func (l *Link) planAck(now time.Duration, current *path, actions *Actions) {
 		return
 	}
 	isCheck := state.request == wire.AckImmediate
+	isThorough := isCheck && l.profile.Backbone && !l.isOverflowing(now)
 	state.request = wire.AckNone
 	reply := actions.addProbe(current.provider, wire.AckNone)
 	reply.WithStatus, actions.isAnswering = reply.WithStatus || isCheck, actions.isAnswering || isCheck
 	// The peer doubts the path, or is the only end that probes it, so test this direction too.
 	if isCheck && !current.liveness.isAlive {
 		l.requestAck(now, current, wire.AckFast, actions)
-	} else if isCheck && l.profile.Backbone {
+	} else if isThorough {
 		l.requestAck(now, current, wire.AckNormal, actions)
 	}
-	if !l.carriesAcks(current) || isCheck && l.profile.Backbone {
+	if !l.carriesAcks(current) || isThorough {
 		l.divertAck(now, current, actions)
 	}
 }

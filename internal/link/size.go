@@ -98,6 +98,9 @@ func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions)
 		return
 	}
 	state := &current.size
+	if now >= state.nextProbeAt && !l.admitCheckProbe(now) {
+		state.nextProbeAt = now + activeSizeProbeInterval
+	}
 	if now >= state.nextProbeAt {
 		request, nextProbeAt := wire.AckNone, l.getNextSlot(now, current, idleSizeProbeInterval)
 		if state.isNarrow() && (l.profile.Backbone || l.hasTraffic(now)) {

@@ -27,3 +27,27 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 		assert.EqualValues(t, expectedLostCount, receiver.BuildAck(start+2*silence, 0).LostCount)
 	}
 }
+
+// The peer answers only once a second, so each of its answers is followed by another check.
+func TestOverflowLimitsTheProbesOfRepeatedChecks(t *testing.T) {
+	const duration = 20 * time.Second
+	countProbes := func(isOverflowing bool) (probeCount int) {
+		checked := newSilentLink()
+		for now := lastDeliveryAt + 2*time.Second; now < lastDeliveryAt+duration; now += Tick {
+			if isOverflowing {
+				checked.monitor.RecordOverflow(now)
+			}
+			if now%time.Second == 0 {
+				checked.acknowledgeBoth(now, 0, now, now)
+				checked.CheckPaths()
+			}
+			var actions Actions
+			checked.Poll(now+Tick/2, now+Tick/2, &actions)
+			probeCount += actions.Probes[0].DatagramCount + actions.Probes[1].DatagramCount
+		}
+		return probeCount
+	}
+	const budget = (overflowCheckBurst + overflowCheckRate*int(duration/time.Second)) / ordinaryCheckCost
+	assert.Greater(t, countProbes(false), 5*budget)
+	assert.InDelta(t, budget, countProbes(true), 5)
+}
