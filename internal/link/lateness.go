@@ -8,9 +8,9 @@ import (
 const (
 	// toleratedLateness is what the fixed timeouts already allow for.
 	toleratedLateness = 10 * time.Millisecond
-	// Nodes that are overloadLateness late lose datagrams themselves, and more probes would make them later.
-	overloadLateness = 80 * time.Millisecond
-	maxLateness      = 200 * time.Millisecond
+	// Nodes that are maxTestLateness late lose datagrams themselves, and more probes would make them later.
+	maxTestLateness = 80 * time.Millisecond
+	maxLateness     = 200 * time.Millisecond
 	// stallFactor makes room for a stall longer than any seen so far.
 	stallFactor  = 2
 	peakHalfLife = 10 * time.Second

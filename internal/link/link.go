@@ -67,8 +67,8 @@ type Link struct {
 	// These are from the peer's last wire.Ack.
 	peerLateness      time.Duration
 	isPeerOverflowing bool
-	// peerOverflowAt is when isPeerOverflowing was last true.
-	peerOverflowAt time.Duration
+	// peerOverloadAt is when an acknowledgement last showed the peer to be overloaded.
+	peerOverloadAt time.Duration
 	checkBudget    probeBudget
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
 	readAt, lastArrivalAt time.Duration
@@ -263,8 +263,8 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	sentAt, previousRank := now-age, l.rankPath(now, acked)
 	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
-	if ack.IsOverflowing {
-		l.peerOverflowAt = now
+	if ack.IsOverflowing || ack.Lateness >= overloadLateness {
+		l.peerOverloadAt = now
 	}
 	// The path lost nothing: the peer was late, or the opposite direction failed.
 	if !acked.liveness.isAlive && ack.IsUninterrupted {

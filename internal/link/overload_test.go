@@ -29,11 +29,12 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 }
 
 // The peer answers only once a second, so each of its answers is followed by another check.
-func TestOverflowLimitsTheProbesOfRepeatedChecks(t *testing.T) {
-	const duration = 20 * time.Second
+func TestOverloadLimitsTheProbesOfRepeatedChecks(t *testing.T) {
+	const start, secondCount = time.Hour, 20
 	countProbes := func(isOverflowing bool) (probeCount int) {
-		checked := newSilentLink()
-		for now := lastDeliveryAt + 2*time.Second; now < lastDeliveryAt+duration; now += Tick {
+		checked := New(&Monitor{}, 0)
+		checked.SetProviders(bothProviders, 0)
+		for now := start; now < start+secondCount*time.Second; now += Tick {
 			if isOverflowing {
 				checked.monitor.RecordOverflow(now)
 			}
@@ -47,7 +48,7 @@ func TestOverflowLimitsTheProbesOfRepeatedChecks(t *testing.T) {
 		}
 		return probeCount
 	}
-	const budget = (overflowCheckBurst + overflowCheckRate*int(duration/time.Second)) / ordinaryCheckCost
+	const budget = (overloadCheckBurst + overloadCheckRate*secondCount) / ordinaryCheckCost
 	assert.Greater(t, countProbes(false), 5*budget)
-	assert.InDelta(t, budget, countProbes(true), 5)
+	assert.InDelta(t, budget, countProbes(true), 1)
 }

@@ -85,13 +85,13 @@ func (l *Link) Poll(now, readAt time.Duration, actions *Actions) {
 	l.planCheck(now, actions)
 	actions.pollBy(l.updateSelection(now))
 	actions.Selection = l.selection
-	isOverloaded := l.getLateness(now) >= overloadLateness
+	isLate := l.getLateness(now) >= maxTestLateness
 	for _, current := range l.paths {
 		actions.Qualities[current.provider] = l.getConfirmedQuality(now, current)
 		l.planScheduledProbe(now, current, actions)
 		l.planHeartbeat(now, current, actions)
 		l.planSizeProbe(now, current, actions)
-		if !isOverloaded {
+		if !isLate {
 			l.planFill(now, current, actions)
 			l.planLossTest(now, current, actions)
 		}
@@ -148,7 +148,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 		return
 	}
 	l.replaceFailedTurn(now, current, actions)
-	if !current.liveness.isAlive && !l.isOverflowing(now) {
+	if !current.liveness.isAlive && !l.isOverloaded(now) {
 		interval = min(interval, downProbeInterval)
 	}
 	isDue := now >= current.nextProbeAt
@@ -246,7 +246,7 @@ func (l *Link) planAck(now time.Duration, current *path, actions *Actions) {
 		return
 	}
 	isCheck := state.request == wire.AckImmediate
-	isThorough := isCheck && l.profile.Backbone && !l.isOverflowing(now)
+	isThorough := isCheck && l.profile.Backbone && !l.isOverloaded(now)
 	state.request = wire.AckNone
 	reply := actions.addProbe(current.provider, wire.AckNone)
 	reply.WithStatus, actions.isAnswering = reply.WithStatus || isCheck, actions.isAnswering || isCheck

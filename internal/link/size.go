@@ -98,7 +98,7 @@ func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions)
 		return
 	}
 	state := &current.size
-	if now >= state.nextProbeAt && !l.admitCheckProbe(now) {
+	if now >= state.nextProbeAt && (l.isOverloaded(now) && !l.hasTraffic(now) || !l.admitCheckProbe(now)) {
 		state.nextProbeAt = now + activeSizeProbeInterval
 	}
 	if now >= state.nextProbeAt {
