@@ -27,7 +27,8 @@ create_replica() { create_node controller replica "$@" --address={a="$address":7
 # init_cluster writes the admin.yaml that the other hosts need.
 init_cluster() {
 	create_replica init
-	cp "$state/controller-replica/credentials/admin.yaml" "$output"
+	cp "$state/controller-replica/credentials/admin.yaml" "$state"
+	cp "$state/admin.yaml" "$output"
 }
 
 join_replica() {
