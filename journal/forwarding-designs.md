@@ -139,6 +139,34 @@ The last row gains a fifth, but takes the fourth core, so any other worker, and 
 not kept. What is left to try is one poll loop for all workers of a node, a TUN write outside the ordered step, and
 handling a TCP super-packet as one record. The final 4 s runs gave 1.35 times wireguard-go, less than these trials.
 
+### Not the window, but the scheduler
+
+No step was saturated, and the guess was that five wake-ups lengthen the round trip until the 4 MiB send buffer limits the
+stream. Two alternating 1 s runs of each design, with temporary switches, in Mbit/s. The kernel's default here is the first column.
+
+| Design | BBR, 4 MiB | BBR, 32 MiB | CUBIC, 4 MiB | CUBIC, 32 MiB |
+| --- | --- | --- | --- | --- |
+| wireguard-go | 2,132, 2,182 | 2,249, 2,291 | 2,605, 2,096 | 2,271, 2,338 |
+| Runners | 5,580, 3,968 | 5,630, 4,685 | 5,363, 4,030 | 6,357, 4,339 |
+| One worker per PoP, whose runners also read the acknowledgements | 4,811, 1,740 | 4,560, 1,724 | 3,989, 3,754 | 5,106, 4,041 |
+| And both workers of an edge poll | 3,525, 3,681 | 4,119, 3,283 | 3,406, 3,410 | 4,619, 3,698 |
+| And a runner for each 25% of load | 3,290, 4,216 | 3,078, 3,933 | 4,141, 3,353 | 3,934, 3,842 |
+| And reads of 64 KiB | 3,198, 3,950 | 2,857, 4,345 | 3,710, 3,726 | 3,162, 3,967 |
+
+**The guess was wrong.** Eight times the buffer gained the runners 1 to 19%, and more polling made the stream slower. That pointed at
+the polling itself: a thread that the kernel wakes on the core of a polling runner waits for a time slice, and so do all batches
+behind its own. Now each polling loop calls `sched_yield`. Ten 2 s runs in five alternating rounds:
+
+| Design | Mbit/s | Run-queue wait in the ingress, ms per second | Cores in the chain |
+| --- | --- | --- | --- |
+| wireguard-go | 2,751 (2,460–2,934) | 400–510 | 11–13 |
+| Runners | 4,815 (4,209–5,464) | 30–160 | 11–14 |
+| **Runners that yield** | 6,104 (5,776–6,986) | 20–80 | 12–15 |
+| And a runner for each 25% of load | 6,160 (4,216–6,588) | 10–90 | 14–16 |
+
+wireguard-go reached 3,545 on the host of the earlier series, where runners without the yield had the same 4,800. The ratio
+therefore depends on the host.
+
 ## One PoP with 1,119 peers
 
 The estimate was 180,000 packets per CPU-second. The first result was 50,000. With so many peers a message

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -68,6 +70,7 @@ func (s *sequencer) lock(ticket uint64, waitTime *time.Duration) {
 		if s.current.Load() == ticket {
 			return
 		}
+		yieldCore()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -85,6 +88,10 @@ func (s *sequencer) unlock() {
 		s.advanced.Broadcast()
 	}
 }
+
+// yieldCore belongs in every polling loop. The kernel may queue a woken thread behind the caller even
+// while another core is idle, and the pipeline then stalls for a time slice.
+func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // pipeline orders the runners of one worker.
 type pipeline struct {
@@ -154,6 +161,7 @@ func (w *Worker) runBatch(r *runner, isAlone, mayWait bool) error {
 	// An empty batch only runs timers, which any other batch in the pipeline does too.
 	if err != nil || kind == BatchEmpty && (r.index > 0 || p.sending.current.Load() != ticket) {
 		p.reading.unlock()
+		yieldCore()
 		return err
 	}
 	p.batchCount++
