@@ -165,7 +165,8 @@ behind its own. Now each polling loop calls `sched_yield`. Ten 2 s runs in five 
 | And a runner for each 25% of load | 6,160 (4,216–6,588) | 10–90 | 14–16 |
 
 wireguard-go reached 3,545 on the host of the earlier series, where runners without the yield had the same 4,800. The ratio
-therefore depends on the host.
+therefore depends on the host. Three 4 s runs of the final code gave 5,912 against 2,649, 6,425 against 3,002, and, with
+the host withholding several cores, 551 against 149. A 2 s run on another machine gave 6,047 against 2,997.
 
 ## One PoP with 1,119 peers
 
