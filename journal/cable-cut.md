@@ -77,7 +77,9 @@ The slowest flows waited for the last verdicts. The steps below are cumulative, 
 
 Partial knowledge is nearly useless. With 95% of the dead paths known, 80% of the affected routes were still dead, because the solver moves
 them to the rest. With 46% known, a solve repaired under 1%, and delayed the next by up to 0.3 s. The leader therefore waits while
-reports keep naming many new silent paths, for at most 0.8 s.
+reports keep naming many new silent paths, for at most 0.8 s. Its gain is not shown. The one run with it was invalid (emulator p99
+12.5 ms). A single solve at 1.2 s repaired every route, but took 0.47 s, so the longest gaps were 1.63 s and 2.68 s. That solve takes
+0.11 s on idle cores, and is the longest stage after detection.
 
 Tried and not kept: shortest distances for each set of excluded providers, as bounds for the search of second copies. The solve after the cut went
 from 94 to 70 ms on idle cores, but every steady one from 34 to 43 ms.
