@@ -24,11 +24,8 @@ import (
 
 const (
 	// configInterval is the least time between two rounds of configuration updates. It bounds a
-	// PoP's work and the leader's packet rate at any write rate. It is that of periodic epochs, so
-	// that under sustained writes both share a round (journal/lab-cpu.md).
-	configInterval = 500 * time.Millisecond
-	// revocationInterval is the least time between two searches for revoked PoPs.
-	revocationInterval = 200 * time.Millisecond
+	// PoP's work and the leader's packet rate at any write rate.
+	configInterval = 200 * time.Millisecond
 	// pollInterval is how often sessions check the membership and their certificates.
 	pollInterval = time.Second
 )
@@ -75,9 +72,6 @@ type Publisher struct {
 	sessions map[uint64]*session
 	// publication is nil unless this replica leads.
 	publication *publication
-	// configChanged is closed once the last round is outdated. The next one is not due before roundDueTime.
-	configChanged <-chan struct{}
-	roundDueTime  time.Time
 }
 
 // publication is the immutable state that sessions bring their PoPs to.
@@ -148,10 +142,6 @@ func (p *Publisher) Lead(ctx context.Context, leadership store.Leadership) (publ
 func (p *Publisher) updatePublication(update func(*publication) *publication) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isRoundOutdated() {
-		p.roundDueTime = time.Now().Add(configInterval)
-	}
-	p.configChanged = p.options.Config.Changed()
 	if p.publication != nil {
 		p.publication = new(*p.publication)
 	}
@@ -169,38 +159,15 @@ func (p *Publisher) getPublication() *publication {
 	return p.publication
 }
 
-// isRoundOutdated requires the mutex.
-func (p *Publisher) isRoundOutdated() bool {
-	select {
-	case <-p.configChanged:
-		return true
-	default:
-		return false
-	}
-}
-
-// getRoundDelay returns the time until the next round is due, given the time of the last poll.
-func (p *Publisher) getRoundDelay(pollTime time.Time) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isRoundOutdated() {
-		return time.Until(p.roundDueTime)
-	}
-	return time.Until(pollTime.Add(pollInterval))
-}
-
 func (p *Publisher) watchConfig(ctx context.Context) {
-	for pollTime := (time.Time{}); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		changed := p.options.Config.Changed()
 		p.disconnectRevokedPoPs()
-		if p.getRoundDelay(pollTime) <= 0 {
-			p.updatePublication(func(next *publication) *publication { return next })
-			pollTime = time.Now()
-		}
-		_ = ctxtime.Sleep(ctx, min(revocationInterval, p.getRoundDelay(pollTime)))
+		p.updatePublication(func(next *publication) *publication { return next })
+		_ = ctxtime.Sleep(ctx, configInterval)
 		select {
 		case <-changed:
-		case <-time.After(p.getRoundDelay(pollTime)):
+		case <-time.After(pollInterval):
 		case <-ctx.Done():
 		}
 	}

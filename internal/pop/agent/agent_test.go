@@ -123,33 +123,6 @@ func TestChangesAreReportedAtMostEveryMinInterval(t *testing.T) {
 	})
 }
 
-func TestSustainedWritesShareTheRoundsOfEpochs(t *testing.T) {
-	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
-		publish := cluster.replicas[0].Lead(t.Context(), store.Leadership{Term: 2})
-		time.Sleep(convergenceTime)
-		publish(newTables(2, 1))
-		time.Sleep(time.Millisecond)
-		cluster.addSite()
-		time.Sleep(oneWayDelay + 250*time.Millisecond)
-		requireState(t, pop, 2, 2, 1) // An epoch without a change delays no write.
-
-		const epochCount, writesPerEpoch = 10, 9
-		pop.updateCount.Store(0)
-		for sequence := range uint32(epochCount) {
-			for range writesPerEpoch {
-				cluster.addSite()
-				time.Sleep(45 * time.Millisecond)
-			}
-			publish(newTables(2, sequence+2))
-			time.Sleep(time.Millisecond)
-		}
-		cluster.addSite()
-		time.Sleep(500*time.Millisecond + oneWayDelay)
-		requireState(t, pop, epochCount*writesPerEpoch+3, 2, epochCount+1)
-		assert.EqualValues(t, epochCount+2, pop.updateCount.Load(), "only the first and the last write need a round of their own")
-	})
-}
-
 func TestRevokedPoPIsDisconnected(t *testing.T) {
 	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
 		cluster.isRevoked[1].Store(true)
