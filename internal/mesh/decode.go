@@ -27,7 +27,6 @@ type decodedDatagram struct {
 
 // decodeMessages appends one element to d.datagrams for each datagram that is not too old.
 func (d *decoder) decodeMessages(node *Node, messages []udpio.Message) {
-	node.sessions.prefetchSenders(messages)
 	for index := range messages {
 		if messages[index].Age <= maxMessageAge {
 			d.decodeMessage(node, &messages[index])

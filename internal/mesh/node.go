@@ -147,7 +147,6 @@ func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer 
 		lastHeardAt:  n.Now(),
 	}
 	peer.timer.queue = n.timerQueues[int(peer.steeringByte)%len(n.timerQueues)]
-	peer.prefetcher, _ = owner.(Prefetcher)
 	// The other end may remember the sequence numbers of an earlier Peer with this key.
 	peer.nextCopySequence.Store(uint64(n.Now() / time.Microsecond))
 	return peer

@@ -55,8 +55,6 @@ type PeerConfig struct {
 type Peer struct {
 	// Owner is the value given to NewPeer.
 	Owner any
-	// prefetcher is Owner, or nil.
-	prefetcher Prefetcher
 
 	node        *Node
 	publicKey   session.PublicKey

@@ -35,7 +35,6 @@ func (w *Worker) pollDuePeers() {
 		message := <-node.handshaker.relayed
 		w.backbone.RelayDatagram(message.peer, message.datagram)
 	}
-	prefetchLinks(w.duePeers)
 	for _, peer := range w.duePeers {
 		w.pollPeer(peer)
 	}

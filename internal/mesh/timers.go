@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
-	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
@@ -62,13 +61,9 @@ func (q *timerQueue) schedule(peer *Peer, deadline time.Duration) (needsWake boo
 func (q *timerQueue) appendDuePeers(peers []*Peer, now time.Duration) []*Peer {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	start := len(peers)
 	for len(q.peers) > 0 && q.peers[0].deadline <= int64(now) {
 		peer := heap.Pop(&q.peers).(*Peer)
-		prefetch.Value(peer)
 		peers = append(peers, peer)
-	}
-	for _, peer := range peers[start:] {
 		peer.timer.deadline.Store(0)
 	}
 	return peers

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -115,7 +114,6 @@ func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
 // NewPayloadID returns the ID for all copies of one packet. Only the owner of lane may call it.
 func (s *Session) NewPayloadID(lane wire.Lane) wire.PayloadID {
 	key := s.outbound.getKey(payloadPurpose, lane)
-	prefetch.Interface(key.aead) // SealPayload follows at the end of the batch.
 	return wire.PayloadID{Counter: key.takeCounters(1), Key: uint8(s.Remote.Index), Lane: lane}
 }
 

@@ -119,12 +119,6 @@ func (p *pipeline) scheduleDatagram(scheduled *datagram, stage int, dueTime time
 	p.wheels[stage].insertDatagram(scheduled)
 }
 
-func (p *pipeline) prefetchDue(depth int, now time.Duration) {
-	for stage := range p.wheels {
-		p.wheels[stage].prefetchDue(depth, now)
-	}
-}
-
 // releaseDue calls deliver for each datagram that is due. The caller returns it to the pool.
 func (p *pipeline) releaseDue(now time.Duration, deliver func(*datagram)) {
 	propagating, delivering := &p.wheels[stagePropagation], &p.wheels[stageDelivery]

@@ -86,14 +86,12 @@ func (s *shard) tryServe(buffers *workerBuffers) (schedule, error) {
 		return next, nil
 	}
 	s.dueTime.Store(int64(next.dueTime))
-	s.prefetchDue(0, startTime)
 	maxMessageCount, err := s.readSockets(buffers.reader)
 	if err != nil {
 		s.mutex.Unlock()
 		return next, fmt.Errorf("read the emulator's sockets: %w", err)
 	}
 	now := evidence.ReadClock()
-	s.prefetchDue(1, now)
 	due := s.takeDelivery(now)
 	s.mutex.Unlock()
 	s.sendDelivery(due, buffers)

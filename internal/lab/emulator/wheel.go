@@ -3,7 +3,6 @@ package emulator
 import (
 	"time"
 
-	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -30,7 +29,6 @@ func (p *datagramPool) clonePayload(payload []byte) *datagram {
 		clone = &datagram{payload: make([]byte, (sizeClass+1)*sizeClassBytes)}
 	}
 	p[sizeClass] = clone.next
-	prefetch.Value(clone.next)
 	clone.payload = append(clone.payload[:0], payload...)
 	return clone
 }
@@ -61,25 +59,6 @@ type wheelSlot struct{ head, tail *datagram }
 
 func (w *timingWheel) getSlot(dueTime time.Duration) *wheelSlot {
 	return &w.slots[uint64(dueTime)/uint64(slotWidth)%slotCount]
-}
-
-// prefetchDue prefetches the first and last datagram of each slot up to now at depth 0, and what they
-// point to at depth 1.
-func (w *timingWheel) prefetchDue(depth int, now time.Duration) {
-	for start := w.cursor; start <= min(now, w.cursor+2*maxWakeInterval); start += slotWidth {
-		slot := w.getSlot(start)
-		for _, due := range [...]*datagram{slot.head, slot.tail} {
-			switch {
-			case slot.head == nil:
-			case depth == 0:
-				prefetch.Value(due)
-			default:
-				prefetch.Value(due.link)
-				prefetch.Slice(due.payload)
-				prefetch.Value(due.next)
-			}
-		}
-	}
 }
 
 func (w *timingWheel) insertDatagram(inserted *datagram) {
