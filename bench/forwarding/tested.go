@@ -21,7 +21,6 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/bench/internal/harness"
-	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/namespace"
 	"vasterline.dev/vasterline/internal/pop"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -67,7 +66,6 @@ func runTestedPoP(ctx context.Context, settings *settings) error {
 	registry.MustRegister(node)
 	var isUpdating atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
-	go hugepage.Run(ctx)
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return emulateController(ctx, node, &isUpdating) })
 	group.Go(func() error {

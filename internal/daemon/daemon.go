@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
@@ -84,7 +83,7 @@ func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Con
 	defer p.logger.Info("stopped")
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Run(groupCtx) })
-	for _, task := range append(tasks, hugepage.Run) {
+	for _, task := range tasks {
 		group.Go(func() error {
 			task(groupCtx)
 			return nil

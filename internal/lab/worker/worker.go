@@ -10,7 +10,6 @@ import (
 	"os"
 	"syscall"
 
-	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/lab/traffic"
 )
 
@@ -36,7 +35,6 @@ func Serve(ctx context.Context, kind string) error {
 		defer cancel()
 		server.ServeConn(os.Stdin)
 	}()
-	hugepage.Run(ctx)
 	<-ctx.Done()
 	return nil
 }
