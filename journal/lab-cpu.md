@@ -119,3 +119,84 @@ cores, and the largest needs 0.35. One run of `scale-outage` each:
 
 Some PoP still stalls for 300 ms when a flapping provider returns; in the last run it was a small one with much transit traffic.
 A profile of a large PoP on idle cores showed no extra work at that moment.
+
+## A second attempt
+
+The aim was 17 cores and a valid run at 10% steal. **Both were missed.** With every change below the lab took 19.5 cores, but
+the three largest gains were removed again.
+
+### Measuring one change
+
+The same build takes 18 to 23 cores, depending on the host's other tenants, so two runs cannot resolve 0.3 cores. A temporary
+build read switches from shared memory. A driver set them at random every second for 80 to 104 s, and regressed each process's
+CPU time on them. The standard error is 0.1 to 0.15 cores when all processes switch together, and 0.02 when each switches alone.
+
+**The second method overstates.** It gave prefetching 1.25 cores, and the first 0.55. Other processes became slower, probably
+because they share caches and memory bandwidth. The figures marked ² are of that kind.
+
+| Change | Cores saved | Outcome |
+| --- | --- | --- |
+| `wake_interval` of 3 ms for replicas | 0.36, and up to 0.15 in the emulator | Kept. On the PoPs' control sockets it *cost* 0.2, probably for the extra timer wake-up. |
+| No poller handoff when a worker keeps up with its `wake_interval` | 0.27 ² | Kept |
+| A busy shard does not poll the ports for NAT rebinds before the first rebind | 0.22 in the emulator; not resolved in the total | Kept |
+| CRC over whole 64-byte blocks only | 0.17 left the profile | Kept. A partial block read an 8 KiB table. |
+| Deadlines inside the timer heap; the newest word of a replay window inline | Not measured alone; they were 0.11 and 0.13 of the profile | Kept |
+| `MADV_COLLAPSE` of each 2 MiB that is three quarters resident | 0.72 ² in PoPs, 0.40 ² in edges | **Removed**, see below. Last in c11d5b8. |
+| The same for the program's text | 0 ² | Not kept |
+| Prefetching sessions, keys and paths in four passes: on receipt, before polls, before sends | 0.26, 0.40, none | **Removed**: it needs assembly. Plain loads were not tried. In 7f46aed. |
+| Prefetching in the emulator: due datagrams; links and evidence | 0.09; none | Removed. A shard reads about six datagrams at a time. |
+| Configuration rounds every 500 ms, not 200 | 0.6 | **Removed** (78d70d1, which also shared them with epochs). It delays enforcement, and broke a test of a restarting PoP. |
+| PoPs wake every 15 ms | 0.85 ² | Not kept: it lengthens every gap |
+| The emulator wakes every 1.5 ms | 0.32 | Not kept: it uses up the margin for `valid` |
+| `IP_PMTUDISC_PROBE` on the PoPs' sockets, which skips IP ID generation | 0.18 ² | Not kept: an interface with a small MTU would no longer fragment |
+| 8 busy emulator threads; traffic hosts that wake every 1 or 1.5 ms; no second send pass | Each within the error | Not kept |
+| 32 messages per send, not 8; no TTL control message; trains sorted by provider | 0.05 ², 0.03 ², 0 ² | Not kept |
+| Prefetching an edge's worker, or its stack, when it wakes | 0.08 ², 0 ² | Not kept |
+
+Profile-guided optimization was not tried.
+
+| Three alternating 20 s runs each | Cores | Steal, % | Emulator p99, ms | Generator p99, ms |
+| --- | --- | --- | --- | --- |
+| 833fb4b, before | 23.7, 24.4, 24.2 | 3, 8, 6 | 2.0, 2.7, 2.5 | 1.9, 2.5, 2.4 |
+| 53867e5, with huge pages, prefetching and 500 ms rounds | 21.8, 21.7, 22.8 | 6, 2, 4 | **6.5**, 3.9, 2.1 | 4.7, 1.9, 2.1 |
+| 833fb4b, later | 23.3, 22.8, 22.5 | 7, 1, 0 | 2.3, 1.7, 1.6 | 2.2, 1.7, 1.7 |
+| c11d5b8, without the prefetch before sends | 21.0, 19.5, 19.0 | 3, 0, 0 | **5.9**, 1.6, 1.4 | **6.5**, 1.6, 1.6 |
+
+### Fewer cores, and less tolerance of steal
+
+The cheaper builds were invalid twice, at less steal than the old one tolerated. The generator was late too, and the collapse
+is the only change that can block it. It takes 6 to 14 ms per region here, and interrupts other vCPUs, which may be descheduled.
+That cause was not confirmed, but collapses also cost a one-core PoP voice packets ([forwarding-designs.md](forwarding-designs.md)).
+
+Huge pages at fault time would block only the faulting thread. A process could allocate a large slice at its start, advise it
+with `MADV_HUGEPAGE` and free it untouched. In a trial, the next large allocation started outside that range in 12 of 40 starts.
+Its gain and its cost in memory were not measured.
+
+### Sending without the shard's mutex
+
+A worker now takes a shard's due datagrams and sends them unlocked. If it is descheduled then, only the links of that batch wait.
+A test shows that. The effect on a lab is **not shown**: the comparison, with the emulator's threads stopped 10% of the time,
+met 9 to 17% real steal. The emulator's p99 was 1,008, 1,008 and 6.5 ms before, and 1,008, 10.2 and 13.6 ms after.
+
+In the three collapsed runs the emulator dropped 23 to 37% of the datagrams while its ten threads used only 5 cores. That is not traced.
+
+### What remains
+
+The machine sends 770,000 UDP messages a second, half of them from the emulator, and the kernel takes 9.5 to 10 cores. Of the
+211,000 datagrams a second between PoPs that carry no customer data, 114,000 are the scheduled probes.
+
+In one profile of a provider outage at 1% steal, no 200 ms saturated the machine. The leader's solve raised the replicas from 2 to
+4.2 cores for 200 ms. Around the provider's return the PoPs took 11.7 cores instead of 9.8 for 2 s, spread over sends, ingress, polls,
+reports and new epochs.
+
+### A run that gave no report
+
+Nothing bounded a call to a worker or the checker, and the checker ignored `SIGINT` and `SIGTERM`. A run now fails after twice its
+duration plus 90 s. Whether the run without a report had hung is not known: 240 s is within that limit. A 10 s scenario with 6 PoPs:
+
+| Starvation from time 0 | Ends after | With |
+| --- | --- | --- |
+| One core, shared with 30 busy loops | 96 s | A report, invalid and failed |
+| All replicas stopped | 72 s | A report, failed |
+| The emulator stopped; the supervisor stopped for 15 s | 20 s; 21 s | `no reply to emulator.SetFaults` |
+| The traffic host stopped | 114 s | `no reply to traffic.Collect`, at the timeout |
