@@ -16,6 +16,11 @@ const (
 	smallStepDuration = 300 * time.Millisecond
 	// stepMemory lets the base delay follow a step, and the controller act on it.
 	stepMemory = 2 * time.Second
+	// A delay that is minFall below all earlier ones is reported once it has lasted for minFallDuration.
+	// minFall exceeds the drift within two delay windows.
+	minFall, minFallDuration = 500 * time.Microsecond, 200 * time.Millisecond
+	// Two clocks drift apart by at most one part in driftDivisor.
+	driftDivisor = 5000
 )
 
 // delayEstimator tracks an outbound path's delay. A raw delay is the receive time on the peer's
@@ -32,6 +37,39 @@ type delayEstimator struct {
 	lastRawDelay                 wire.Timestamp
 	// roundTrip is smoothed as in RFC 6298, and jitter as in RFC 3550.
 	roundTrip, jitter time.Duration
+	floor             delayFloor
+}
+
+// delayFloor is the least raw delay that consecutive samples have confirmed. Single datagrams from a
+// host that stalls can seem milliseconds too fast, and their path would attract a whole region's calls.
+type delayFloor struct {
+	// fallMaximum is the highest of fallCount consecutive samples below rawDelay, since fallStartedAt.
+	rawDelay, fallMaximum    wire.Timestamp
+	fallCount                int
+	updatedAt, fallStartedAt time.Duration
+}
+
+func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp, isLate bool) {
+	if f.updatedAt == 0 {
+		f.rawDelay, f.updatedAt = rawDelay, now
+	}
+	f.rawDelay += wire.NewTimestamp(now/driftDivisor) - wire.NewTimestamp(f.updatedAt/driftDivisor)
+	if f.updatedAt = now; !f.isFarAbove(rawDelay) {
+		f.rawDelay, f.fallCount = MinRawDelay(f.rawDelay, rawDelay), 0
+		return
+	}
+	if f.fallCount++; f.fallCount == 1 {
+		f.fallMaximum, f.fallStartedAt = rawDelay, now
+	} else if rawDelay.Sub(f.fallMaximum) > 0 {
+		f.fallMaximum = rawDelay
+	}
+	if now-f.fallStartedAt >= minFallDuration && (f.fallCount > 2 || !isLate) {
+		f.rawDelay, f.fallCount = f.fallMaximum, 0
+	}
+}
+
+func (f *delayFloor) isFarAbove(rawDelay wire.Timestamp) bool {
+	return f.rawDelay.Sub(rawDelay) > minFall
 }
 
 // MinRawDelay returns the lower of two raw delays, which wrap.
@@ -77,6 +115,7 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 		e.currentMinimum = MinRawDelay(e.currentMinimum, rawDelay)
 	}
 
+	e.floor.addSample(now, rawDelay, slack > 0)
 	e.detectStep(now, rawDelay, slack)
 	e.jitter += (min(rawDelay.Sub(e.lastRawDelay).Abs(), delayStep) - e.jitter) / 16
 	e.lastRawDelay = rawDelay
@@ -103,6 +142,14 @@ func (e *delayEstimator) detectStep(now time.Duration, rawDelay wire.Timestamp, 
 
 func (e *delayEstimator) getBase() wire.Timestamp {
 	return MinRawDelay(e.currentMinimum, e.previousMinimum)
+}
+
+// getConfirmedBase is getBase without the samples that may be too low.
+func (e *delayEstimator) getConfirmedBase() wire.Timestamp {
+	if e.floor.isFarAbove(e.getBase()) {
+		return e.floor.rawDelay
+	}
+	return e.getBase()
 }
 
 // getExcessBound returns how far the minimum of a busy path may be above its base delay. Once jitter

@@ -46,3 +46,29 @@ func TestHeavyJitterAndLatenessAreNotDelaySteps(t *testing.T) {
 		require.Zero(t, late.stepEnd, "40 ms of slack, sample %d", index)
 	}
 }
+
+func TestFallIsReportedOnlyOnceConsecutiveSamplesConfirmIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		interval, slack time.Duration
+		ignoredCount    int
+	}{
+		"idle":          {BackboneProbeInterval, 0, 1},
+		"idle and late": {BackboneProbeInterval, 40 * time.Millisecond, 2},
+		"busy":          {20 * time.Millisecond, 0, 10},
+	} {
+		var estimator delayEstimator
+		now := time.Hour
+		addSamples := func(count int, rawDelay, expected wire.Timestamp) {
+			for range count {
+				now += test.interval
+				estimator.addSample(now, rawDelay, 0, test.slack)
+				assert.InDelta(t, uint32(expected), uint32(estimator.getConfirmedBase()), 200, name)
+			}
+		}
+		for range 3 {
+			addSamples(1, 50_000, 50_000)
+			addSamples(test.ignoredCount, 43_000, 50_000)
+		}
+		addSamples(5, 43_000, 43_000)
+	}
+}

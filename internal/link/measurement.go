@@ -33,7 +33,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		roundTrip := Never
 		for _, reverse := range l.paths {
 			if reverse.inbound.isHeard(now) {
-				roundTrip = min(roundTrip, addRawDelays(current.delay.getBase(), reverse.inbound.getRawDelay()))
+				roundTrip = min(roundTrip, addRawDelays(current.delay.getConfirmedBase(), reverse.inbound.getRawDelay()))
 			}
 		}
 		if roundTrip == Never {
@@ -43,7 +43,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			Provider:        current.provider,
 			Quality:         l.getConfirmedQuality(now, current),
 			IsSuspect:       current.isSuspect(),
-			RawDelay:        current.delay.getBase(),
+			RawDelay:        current.delay.getConfirmedBase(),
 			DelayExcess:     current.delay.getExcessBound(),
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),
