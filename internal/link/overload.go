@@ -3,7 +3,7 @@ package link
 import "time"
 
 // An overloaded node misses probes, and each missed probe causes a dozen more. Unless they are
-// limited, those keep a whole backbone overloaded after the cause has gone (journal/overload.md).
+// limited, those keep a whole backbone overloaded after the cause has gone (journal/congestion-collapse.md).
 const (
 	// overloadMemory exceeds the interval at which an edge hears from its standby PoP.
 	overloadMemory   = 8 * time.Second
