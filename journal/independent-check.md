@@ -254,3 +254,59 @@ also changed the return to an undrained PoP, so the second pass does not separat
 
 The first pass also showed 47 `answer_without_majority`, because the power loss came 1.5 s after its planned time. With the logged times as
 events, the same records have none. The second pass used logged times from the start.
+
+## After hedging
+
+[Hedging](hedging.md), a new loss filter, a new capacity measurement and new rules for ties had changed the data plane and the
+planner again.
+
+### Attempts to get a duplicate
+
+Three scenarios of 80 s on 8 PoPs made one PoP, its output or its access links stall for 250 to 1,800 ms, every 4 s. A second event followed
+200 ms later: another stall, a rebind or a provider outage; a drain, move or deletion; or a restart. All paths duplicated 10% of their datagrams.
+They ran in virtual time and as processes. None had a loop, a mixed epoch or a misdelivery.
+
+| Duplicate | Found by | Result |
+| --- | --- | --- |
+| An edge restarts between the two copies of a packet, and has forgotten the first. 14 packets. | Reading the filter, then a directed test | Fixed in `55139f2` |
+| A restarted PoP accepts a two-copy packet in a session's first datagram, and only then confirms the session, which clears its window. 1 packet. | The scenario with restarts, in virtual time. The first guess, the hedge tag, was wrong: a trace showed no tag. | Fixed in `1ebdd54` |
+| A prefix moves between the two copies, so its old and its new site each get one. 41 and 21 packets in two runs; the sites were traced in the second. | The scenario with moves, as processes | Now a stated condition. No site got a packet twice, and each owned the address. |
+
+The lab counts duplicates but fails no promise for them, so a passing `lab run` does not exclude one. Read `packets.duplicated`.
+
+Of chaos seeds 501 to 512 in virtual time, 9 passed. Two broke a promise, and their shortened schedules passed on the code before hedging. In seed 503 a default-class flow stopped for 3,024 ms
+under three faults (fixed in `b91d287`). In seed 509 three calls had a stretch of 3.6 for a second, 8 s after a PoP's restart. Seed 511 found a crash in a new
+measurement of the lab's checker (fixed in `db22e4b`).
+
+### New uses of Linux
+
+| Use | Compared with | Result |
+| --- | --- | --- |
+| A write through a detached TUN queue moves no flow | `tun_get_user` and `tun_attach` in the kernel's source | Matches. 15 queues need 30 of the device's slots. |
+| Collapsing memory into huge pages | `madvise(2)`, and the system call sets of systemd 252 | The packaged unit denied `mincore`, so nothing was collapsed. A collapse may compact memory whatever the host's setting, took 6 to 10 ms on average, and blocked another thread for up to 4 ms. The code was removed. |
+
+### Changed tests
+
+Two tests became less strict, each with its design. A silent peer used to be down within 250 ms; it is now hedged after 140 ms and down after
+750 ms, which classes without hedging wait for. Recurring stalls may now add a second copy, but still move no first one.
+
+### First pass on 97 machines
+
+The hosts, delays, traffic and schedule were as before, with an MTU of 1,500, at `db22e4b`. No host was chosen or replaced. Each PoP's counters were also read once a second.
+**Both runs failed**, and the check had two faults of its own:
+
+- PoPs and edges joined at the same time. One edge joined before both its PoPs, got no key for either, and ran without an uplink or a log line, also after a restart.
+  Its 14 UDP flows are `slow_recovery` violations of both runs, and are left out of the losses below. PoPs now join first.
+- The first replica's host had no profile, so three faults of the leader (empty, old and full disk) were skipped.
+
+| Run | Violations | Cause |
+| --- | --- | --- |
+| A provider and the busiest PoP | 23 `stretch`, highest 1.169. Calls also lost about 87,000 packets during and after the outage, with gaps of up to 1,461 ms. | A second after the outage began, 50 to 69% of the sampled routes crossed one PoP, whose transit load rose from 2,000 to 26,000 packets a second. Then 54% crossed another. Their hosts had the most steal time of all 64: 21 and 33%. |
+| The fault schedule | 863 `lost_packet` in the rolling restart, 860 of them voice | They did not cross the restarted PoP. 179 demands shared one path out of the host that had shown 33%, which then had two seconds with 48%. No PoP counted the drops. |
+
+So the earlier guess holds: late hosts attract the calls. At the end of the first run, 25 of the 38,400 paths between regions were published
+over 0.7 ms below the usual minimum. The seven lowest, by 4.9 to 6.8 ms, all left the host with the most steal time. Their reverse directions were at most 3 ms too high,
+so their round trips were below the physical one too. One such path attracts every call between its two regions.
+
+None of 8,125 writes was lost, and no packet was misdelivered, changed or duplicated. Bulk lost 1 packet in the rolling restart (296 before), and the
+PoPs counted 105 `utilization_limit` drops (5,423 before).
