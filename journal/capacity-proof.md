@@ -1,5 +1,7 @@
 # Holding 85% after an unannounced cut
 
+[Another design](queue-fit.md) has replaced this one.
+
 ## Problem
 
 `overload` and `failures` sometimes broke the limit in the sixth second after a port cut. That looked like slow
@@ -128,7 +130,7 @@ port, and the solver did not count them. The same nine seeds on the PlanetLab de
 | The guard leaves 120 kbit/s more of a declared capacity | 1 | 83.6 to 85.5% |
 | The solver reserves the probes | 0 | 83.2 to 84.2% |
 
-## Open: an undrain after a restart
+## An undrain after a restart
 
 In two of five contention runs, undraining a restarted PoP lost 26 and 248 voice packets, on the unannounced small path that leaves it.
 A restart forgets the estimate, and the receiver asks for a new burst only if a test queued in the last four periods; in a run without loss that

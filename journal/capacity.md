@@ -4,7 +4,7 @@ Bulk must stay under 85% of the true capacity, which can fall below the declared
 beside it may gain 2 ms at p99. An estimate more than about 3% too high breaks the limit, and one 7% too low
 keeps calls off a path that has room.
 
-[A later design](capacity-proof.md) no longer relies on the estimate for the limit.
+[A second design](capacity-proof.md) limited bulk by a lower bound, and [the current one](queue-fit.md) replaces the detectors of both.
 
 ## Measuring
 

@@ -92,8 +92,6 @@ func fitQueue(bins arrivalLog) queueFit {
 
 func (f *queueFit) getStart() time.Duration { return f.bins[0].arrivedAt }
 
-func (f *queueFit) getEnd() time.Duration { return f.bins[len(f.bins)-1].arrivedAt }
-
 // queueDetector finds the standing queues of a path or port.
 type queueDetector struct {
 	arrivals arrivalLog
