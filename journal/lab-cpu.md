@@ -122,7 +122,7 @@ A profile of a large PoP on idle cores showed no extra work at that moment.
 
 ## A second attempt
 
-The aim was 17 cores and a valid run at 10% steal. **Both were missed.** With every change below the lab took 19.5 cores, but
+The aim was 17 cores and a valid run at 10% steal. **The first was missed, and the second is not reliable.** With every change below the lab took 19.5 cores, but
 the three largest gains were removed again.
 
 ### Measuring one change
@@ -161,6 +161,10 @@ Profile-guided optimization was not tried.
 | 53867e5, with huge pages, prefetching and 500 ms rounds | 21.8, 21.7, 22.8 | 6, 2, 4 | **6.5**, 3.9, 2.1 | 4.7, 1.9, 2.1 |
 | 833fb4b, later | 23.3, 22.8, 22.5 | 7, 1, 0 | 2.3, 1.7, 1.6 | 2.2, 1.7, 1.7 |
 | c11d5b8, without the prefetch before sends | 21.0, 19.5, 19.0 | 3, 0, 0 | **5.9**, 1.6, 1.4 | **6.5**, 1.6, 1.6 |
+| 833fb4b, 15 s runs | 21.3, 21.7, 22.7 | 21, 19, 7 | 4.9, **7.1**, 2.2 | 3.6, 3.9, 2.1 |
+| 0f2a1ca, only what was kept | 24.4, 22.5, 22.3 | 17, 17, 6 | **999**, 3.8, 2.1 | **12.7**, 3.3, 2.1 |
+
+What was kept shows no gain in the total, and its first run collapsed. The later builds also have other changes of the same day.
 
 ### Fewer cores, and less tolerance of steal
 

@@ -61,7 +61,7 @@ func newShard(emulator *Emulator) *shard {
 	for host := range s.plan.HostCount {
 		s.bundleWriters = append(s.bundleWriters, s.newBundleWriter(host))
 	}
-	s.pipeline.initialize(emulator, evidence.ReadClock())
+	s.initialize(emulator, evidence.ReadClock())
 	return s
 }
 
