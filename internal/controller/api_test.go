@@ -113,6 +113,18 @@ func TestJoinPopAndSite(t *testing.T) {
 	require.ErrorContains(t, err, "was revoked")
 }
 
+func TestSiteCannotJoinBeforeItsPops(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	mustApply(t, cluster.NewClient(), append(newBackbone(), vasterlinev1.NewPut(&vasterlinev1.Site{Name: "s3", Tenant: "acme", Pops: []string{"iad"}}))...)
+	token, request := cluster.CreateJoinToken(vasterlinev1.KindSite, "s3"), &vasterlinev1.JoinRequest{PublicKey: bytes.Repeat([]byte{2}, 32)}
+	_, err := client.Join(t.Context(), token, request)
+	require.ErrorContains(t, err, `no PoP of site "s3" has joined`)
+	mustApply(t, cluster.NewClient(), vasterlinev1.NewSetIdentity(vasterlinev1.KindPop, "iad", bytes.Repeat([]byte{1}, 32)))
+	_, err = client.Join(t.Context(), token, request)
+	require.NoError(t, err)
+}
+
 func TestRolesOfOperatorMethods(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := t.Context(), controllertest.StartCluster(t, 1)

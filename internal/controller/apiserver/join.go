@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -41,6 +42,11 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 		}
 		command.ReplicaNodeId = s.findMemberByName(name).ID
 	}
+	if kind == vasterlinev1.KindSite {
+		if err := s.requireJoinedPop(ctx, name); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.proposeCommand(ctx, joinRoles, command)
 	if err != nil {
 		return nil, err
@@ -61,6 +67,25 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	}
 	response.Id, response.Pop = object.GetPop().Id, object.GetPop()
 	return connect.NewResponse(response), s.issueCredentials(pki.RolePoP, request.Msg, response)
+}
+
+// requireJoinedPop rejects a join that would give an edge no PoP's key. Edges learn of changes only from
+// PoPs. The state machine cannot check this, because older logs hold such joins.
+func (s *server) requireJoinedPop(ctx context.Context, siteName string) error {
+	hasJoinedPop := func() bool {
+		state := s.Machine.State()
+		popNames := state.FindObject(vasterlinev1.KindSite, siteName).GetSite().GetPops()
+		return len(popNames) == 0 || slices.ContainsFunc(popNames, func(name string) bool {
+			return state.FindObject(vasterlinev1.KindPop, name).GetIdentity() != nil
+		})
+	}
+	if hasJoinedPop() {
+		return nil
+	}
+	if err := s.Store.Barrier(ctx); err != nil || hasJoinedPop() {
+		return err
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("no PoP of site %q has joined; join one, and retry with the same token", siteName))
 }
 
 // validateJoinRequest finds what would make the join fail after it has used up the token.
