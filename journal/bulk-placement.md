@@ -93,3 +93,9 @@ all its direct paths, so that connections are spread before slow start ends.
 At first every idle pair was offered all the spare capacity. When 11 PoPs started backups to one at the
 same moment, they overloaded its ports for 1.3 s, and one call changed path 17 times. The inbound port is
 now divided among the possible senders.
+
+## A second solve that still moves
+
+In two property seeds, a solve of its own result moved bulk once more. The price of detours was suspected. In both, a step's gain was just under the
+threshold of 0.01 at the end of one solve (0.0081 and 0.0072), and just over it in the next (0.0147 and 0.0107). A solve that has made one step now
+continues at half the threshold. Of 6,000 seeds, 7 moved before, and 4 now; a quarter gave 3. Those 4, and why the gain differs, were not traced.

@@ -18,7 +18,7 @@ func (s *solution) limitLatencyDemands() {
 		}
 	}
 	scratch := s.clone()
-	(&bulkPlacer{newSearcher(scratch), shares, scratch.computeTransitWeights(shares)}).fillProgressively(shares)
+	(&bulkPlacer{newSearcher(scratch), shares, scratch.computeTransitWeights(shares), minGainFraction}).fillProgressively(shares)
 	for index, share := range shares {
 		if p := originals[index]; share.isUnsatisfied() {
 			fraction := max(share.placedBps, 1e3) / share.demandBps

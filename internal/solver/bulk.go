@@ -25,13 +25,15 @@ type bulkPlacer struct {
 	placements []*placement
 	// transitWeights is lower for a PoP whose own demand needs its ports.
 	transitWeights []float64
+	// minGain is the least gain in utility that justifies a step.
+	minGain float64
 }
 
 // placeBulkClass is a local search from the previous allocations. It first adds spare capacity,
 // and only if that leaves a demand short does it take capacity from demands that have clearly
 // more. A step that gains too little is undone, so a solve of its own result changes nothing.
 func (s *searcher) placeBulkClass(placements []*placement) {
-	b := &bulkPlacer{s, placements, s.computeTransitWeights(placements)}
+	b := &bulkPlacer{s, placements, s.computeTransitWeights(placements), minGainFraction}
 	for _, p := range placements {
 		b.restoreAllocations(&filling{placement: p, allowsTransit: true}, p.demandBps)
 	}
@@ -77,7 +79,8 @@ func (b *bulkPlacer) tryFilling(placements []*placement, prepare func(p *placeme
 		}
 	}
 	b.fillProgressively(placements)
-	if computeUtility(placements) > utility+minGainFraction {
+	if computeUtility(placements) > utility+b.minGain {
+		b.minGain = minGainFraction / 2 // A step that only just fails now may pass in the next solve of the same input.
 		return true
 	}
 	for _, p := range placements {
@@ -93,7 +96,7 @@ func (b *bulkPlacer) releaseAllocation(p *placement, index int) {
 // tryOtherTransitPoPs moves detours off the PoPs whose full ports limit their own demands, and
 // reports whether those demands gained from it.
 func (b *bulkPlacer) tryOtherTransitPoPs() bool {
-	others, hasFullPoP := &bulkPlacer{b.searcher, b.placements, slices.Clone(b.transitWeights)}, false
+	others, hasFullPoP := &bulkPlacer{b.searcher, b.placements, slices.Clone(b.transitWeights), b.minGain}, false
 	for _, p := range b.listUnsatisfied() {
 		if outboundBps, _ := b.sumSparePortCapacity(p.source); outboundBps < p.flowBps {
 			others.transitWeights[p.source], hasFullPoP = 0, true
