@@ -2,7 +2,7 @@
 
 On 97 machines in three regions, up to 67% of all calls crossed one transit PoP, delays were published 2 to 3 ms below the truth,
 and each new leader rerouted up to 860 demands ([independent-check.md](independent-check.md)). Three causes give those symptoms in
-virtual time. How much each contributed on the real machines is not known.
+virtual time, and [a fourth](#the-real-cause-was-another) was then found on the machines.
 
 ## Reproduction
 
@@ -42,6 +42,24 @@ cells are the mean / worst of the seeds' worst values.
 
 `TestRegionsWithLateHosts` runs real nodes with milder queues. With 24 PoPs and 5 seeds, a leader's first second rerouted 0 to 8
 demands before and none after. After a repaired cut, routes averaged 2.3 to 2.7 PoPs before and 2.2 to 2.4 after.
+
+## The real cause was another
+
+With all of that, 97 machines still put 50 to 69% of the calls through the latest host. Their delay matrix showed why. Only 25 of 38,400 paths
+between regions were too low, by up to 7 ms, each on one provider, and mostly *from* a host with much steal time. Their round trips were too low as well,
+so no clock explains it: single samples were too fast. We found no fault in the timestamps. An untested guess is that the machines' delay
+emulation releases datagrams early after a stall. Every filter assumed that noise only adds delay, and the models above shared that assumption.
+
+A link now reports a delay more than 0.5 ms below its earlier ones only after three consecutive samples and 200 ms. The controller also holds a
+sudden fall against jitter only once eight reports have shown it, so one that passes is forgotten within 8 s.
+
+| 0.5% of a late host's datagrams are 7 ms early; 12 real nodes, 20 s | Runs with a round trip over 1 ms too low | Largest transit share |
+| --- | --- | --- |
+| Before | 3 of 3 | 42–50% |
+| Two samples | 1 of 3 at periodic times, 1 of 15 at random ones | 8–29% |
+| Three samples | RESULT |
+
+The price is that an idle path which becomes faster than it has recently been is reported a second later.
 
 ## What failed
 

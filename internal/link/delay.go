@@ -16,9 +16,9 @@ const (
 	smallStepDuration = 300 * time.Millisecond
 	// stepMemory lets the base delay follow a step, and the controller act on it.
 	stepMemory = 2 * time.Second
-	// A delay that is minFall below all earlier ones is reported once it has lasted for minFallDuration.
+	// A delay that is minFall below all earlier ones is reported after minFallCount samples and minFallDuration.
 	// minFall exceeds the drift within two delay windows.
-	minFall, minFallDuration = 500 * time.Microsecond, 200 * time.Millisecond
+	minFall, minFallCount, minFallDuration = 500 * time.Microsecond, 3, 200 * time.Millisecond
 	// Two clocks drift apart by at most one part in driftDivisor.
 	driftDivisor = 5000
 )
@@ -49,7 +49,7 @@ type delayFloor struct {
 	updatedAt, fallStartedAt time.Duration
 }
 
-func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp, isLate bool) {
+func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp) {
 	if f.updatedAt == 0 {
 		f.rawDelay, f.updatedAt = rawDelay, now
 	}
@@ -63,7 +63,7 @@ func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp, isLat
 	} else if rawDelay.Sub(f.fallMaximum) > 0 {
 		f.fallMaximum = rawDelay
 	}
-	if now-f.fallStartedAt >= minFallDuration && (f.fallCount > 2 || !isLate) {
+	if now-f.fallStartedAt >= minFallDuration && f.fallCount >= minFallCount {
 		f.rawDelay, f.fallCount = f.fallMaximum, 0
 	}
 }
@@ -115,7 +115,7 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 		e.currentMinimum = MinRawDelay(e.currentMinimum, rawDelay)
 	}
 
-	e.floor.addSample(now, rawDelay, slack > 0)
+	e.floor.addSample(now, rawDelay)
 	e.detectStep(now, rawDelay, slack)
 	e.jitter += (min(rawDelay.Sub(e.lastRawDelay).Abs(), delayStep) - e.jitter) / 16
 	e.lastRawDelay = rawDelay

@@ -48,26 +48,19 @@ func TestHeavyJitterAndLatenessAreNotDelaySteps(t *testing.T) {
 }
 
 func TestFallIsReportedOnlyOnceConsecutiveSamplesConfirmIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		interval, slack time.Duration
-		ignoredCount    int
-	}{
-		"idle":          {BackboneProbeInterval, 0, 1},
-		"idle and late": {BackboneProbeInterval, 40 * time.Millisecond, 2},
-		"busy":          {20 * time.Millisecond, 0, 10},
-	} {
+	for interval, ignoredCount := range map[time.Duration]int{BackboneProbeInterval: 2, 20 * time.Millisecond: 10} {
 		var estimator delayEstimator
 		now := time.Hour
 		addSamples := func(count int, rawDelay, expected wire.Timestamp) {
 			for range count {
-				now += test.interval
-				estimator.addSample(now, rawDelay, 0, test.slack)
-				assert.InDelta(t, uint32(expected), uint32(estimator.getConfirmedBase()), 200, name)
+				now += interval
+				estimator.addSample(now, rawDelay, 0, 0)
+				assert.InDelta(t, uint32(expected), uint32(estimator.getConfirmedBase()), 200, "interval %v", interval)
 			}
 		}
 		for range 3 {
 			addSamples(1, 50_000, 50_000)
-			addSamples(test.ignoredCount, 43_000, 50_000)
+			addSamples(ignoredCount, 43_000, 50_000)
 		}
 		addSamples(5, 43_000, 43_000)
 	}

@@ -36,21 +36,23 @@ type delayFilter struct {
 	excessMicros            float32
 	riseMinimum             float32
 	// sampleMicros is the latest sample. lastMicros is the same without an ignored rise.
-	sampleMicros              float32
-	windowSamples, riseLength uint8
-	isValid                   bool
+	sampleMicros float32
+	// heldMicros replaces a sample whose rise is ignored. The last fallLength samples were well below it.
+	heldMicros                            float32
+	windowSamples, riseLength, fallLength uint8
+	isValid                               bool
 }
 
 // addSample takes a delay that jitter and queues may have raised by up to excessMicros. It reports
 // whether the base delay has stepped down, by more than noise can explain.
 func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
 	if !f.isValid {
-		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, isValid: true}
+		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, heldMicros: micros, isValid: true}
 	}
 	f.sampleMicros, f.excessMicros = micros, max(excessMicros, f.excessMicros*excessDecay)
 	// Otherwise whichever path has the traffic would look slowest, and calls would take turns on them.
-	if base := min(f.minima[0], f.minima[1]); micros <= base+f.excessMicros {
-		micros = min(micros, base)
+	if f.updateHeldDelay(micros); micros <= f.heldMicros+f.excessMicros {
+		micros = min(micros, f.heldMicros)
 	}
 	band := noiseFactor*f.noiseMicros + minDeadBandMicros
 	hasFallen = f.publishedMicros-micros-band > stepMicros
@@ -78,6 +80,18 @@ func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
 		f.publishedMicros = base
 	}
 	return hasFallen
+}
+
+// updateHeldDelay follows the base delay, but a sudden fall only once it has outlasted any one datagram's
+// part in the reports. A wrong minimum would otherwise attract calls, and be held for as long as they stay.
+func (f *delayFilter) updateHeldDelay(micros float32) {
+	const maxFallMicros = 1000
+	if f.fallLength++; micros >= f.heldMicros-maxFallMicros {
+		f.fallLength = 0
+	}
+	if base := min(f.minima[0], f.minima[1]); base >= f.heldMicros-maxFallMicros || f.fallLength >= windowSampleCount {
+		f.heldMicros = base
+	}
 }
 
 // preserveRoundTrips keeps the published delays of a pair from adding up to less than any of its recent

@@ -290,3 +290,17 @@ func TestMissedProbeCountsAsDownOnlyDuringAWideFailure(t *testing.T) {
 	assert.Equal(t, solver.PathDown, getSuspectState(time.Second))
 	assert.Equal(t, solver.PathUp, getSuspectState(ReportTimeout))
 }
+
+func TestOnlyALastingFallIsHeldUnderJitter(t *testing.T) {
+	for fallLength, expected := range map[int]float32{5: 50_000, 2 * windowSampleCount: 43_000} {
+		var filter delayFilter
+		filter.addSample(50_000, 0)
+		for range fallLength {
+			filter.addSample(43_000, 0)
+		}
+		for range 3 * windowSampleCount {
+			filter.addSample(50_000, 20_000)
+		}
+		assert.InDelta(t, expected, filter.publishedMicros, 0)
+	}
+}

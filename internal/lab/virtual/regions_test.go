@@ -132,7 +132,7 @@ func TestRegionsWithLateHosts(t *testing.T) {
 				b.network.mutex.Lock()
 				b.network.getHostDelay = func(source, destination int) time.Duration {
 					// As measured on virtual machines, a few datagrams from a late host seem too fast.
-					if source%5 == 3 && source%3 != destination%3 && time.Now().UnixMilli()%997 < 5 {
+					if source%5 == 3 && source%3 != destination%3 && rand.NewPCG(uint64(source), uint64(time.Now().UnixMilli()/5)).Uint64()%200 == 0 {
 						return -7 * time.Millisecond
 					}
 					return getQueueDelay(seed, source, 0) + getQueueDelay(seed, destination, 1)
