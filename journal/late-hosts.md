@@ -57,9 +57,10 @@ sudden fall against jitter only once eight reports have shown it, so one that pa
 | --- | --- | --- |
 | Before | 3 of 3 | 42–50% |
 | Two samples | 1 of 3 at periodic times, 1 of 15 at random ones | 8–29% |
-| Three samples | RESULT |
+| Three samples | 0 of 5, and 0 of 25 | 5–25% |
 
-The price is that an idle path which becomes faster than it has recently been is reported a second later.
+The price is that an idle path which becomes faster than it has recently been is reported a second later. With 40 ms of jitter, a call also
+moved once while stable in 6 of 30 runs, against 2 before and 3 with two samples; none broke the stretch limit then.
 
 ## What failed
 
