@@ -135,7 +135,7 @@ func (b *benchmark) waitUntilConnected(ctx context.Context) error {
 			connectedCount += totals.Metrics["vasterline_pop_paths "+getProviderName(provider)+" healthy"] / providerCount
 		}
 		if connectedCount == peerCount {
-			b.generator.offerLoad(5e4, 12*time.Second) // derives the keys, grows the buffers and waits for huge pages
+			b.generator.offerLoad(5e4, time.Second) // derives the keys and grows the buffers
 			return nil
 		}
 		if time.Since(start) > time.Minute {
