@@ -86,3 +86,9 @@ also had longer gaps, so the host may have been busier. Nothing suggested a gain
 
 A last PoP that works only one way ([chaos.md](chaos.md#a-last-pop-that-works-one-way)) could now send to both PoPs of a destination. That
 would not help after its restart, because a handshake needs both directions, so it was not built.
+
+## The later verdict lengthened a hold-down
+
+Chaos seed 509 pauses a PoP, and kills it 42 s later. In virtual time, calls still avoided it 60.3 s after the pause began, at a stretch of 3.6.
+The hold-down of a second failure ended 58 s after the first *verdict*, which now came half a second later, and the new epoch
+needed the rest. With 55 s the run passes.

@@ -11,8 +11,9 @@ const (
 	falseAlarmDuration = 100 * time.Millisecond
 	minFlapDuration    = 300 * time.Millisecond
 
-	// flapMemory is how long a failure counts against the next one.
-	flapMemory = 58 * time.Second
+	// flapMemory is how long a failure counts against the next one. It starts at the verdict, and
+	// leaves time for that and for an epoch, so that traffic is back a minute after the failure began.
+	flapMemory = 55 * time.Second
 	// secondHoldDown doubles with each further flap.
 	secondHoldDown = 15 * time.Second
 )
