@@ -123,11 +123,16 @@ func (l *Link) planRetry(now time.Duration, current *path, actions *Actions) {
 	if now < state.retryUntil && actions.isDue(now, state.lastProbeAt, max(retryInterval, state.lastProbeAt-state.downAt)) {
 		state.needsProbe = true
 	}
-	if state.needsProbe && l.admitCheckProbe(now) {
-		state.lastProbeAt = now
+	switch {
+	case !state.needsProbe:
+	case l.isVerdictWaiting(now, current) || l.admitCheckProbe(now):
+		state.needsProbe, state.lastProbeAt = false, now
 		l.requestAck(now, current, wire.AckImmediate, actions)
+	case l.lacksCheckProbe(current):
+		actions.pollBy(l.lastAckAt + maxStall)
+	default:
+		state.needsProbe = false
 	}
-	state.needsProbe = false
 	if state.trainLength > 0 {
 		train := &actions.LossTrains[current.provider]
 		train.DatagramCount, train.Request = max(train.DatagramCount, state.trainLength), wire.AckImmediate

@@ -32,3 +32,15 @@ func (l *Link) admitCheckProbe(now time.Duration) bool {
 	}
 	return l.checkBudget.spend(now, cost, overloadCheckRate, overloadCheckBurst) > 0
 }
+
+// isVerdictWaiting exempts a probe of p from the budget, which a stall just before a real failure may
+// have spent. After maxStall a silent peer takes one more probe per path, and a check's rounds are far apart.
+func (l *Link) isVerdictWaiting(now time.Duration, p *path) bool {
+	return now >= l.lastAckAt+maxStall && l.lacksCheckProbe(p) || l.check.overdue != 0 && now >= l.check.startedAt+maxStall
+}
+
+// lacksCheckProbe reports whether p counts as alive and has not been probed since the peer last answered.
+func (l *Link) lacksCheckProbe(p *path) bool {
+	_, isProbed := p.liveness.findUrgent(l.confirmedAt + time.Microsecond)
+	return p.liveness.isAlive && !isProbed
+}

@@ -28,17 +28,17 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 	}
 }
 
-// The peer answers only once a second, so each of its answers is followed by another check.
+// The peer answers only now and then, so each of its answers is followed by another check.
 func TestOverloadLimitsTheProbesOfRepeatedChecks(t *testing.T) {
 	const start, secondCount = time.Hour, 20
-	countProbes := func(isOverflowing bool) (probeCount int) {
+	countProbes := func(isOverflowing bool, answerInterval time.Duration) (probeCount int) {
 		checked := New(&Monitor{}, 0)
 		checked.SetProviders(bothProviders, 0)
 		for now := start; now < start+secondCount*time.Second; now += Tick {
 			if isOverflowing {
 				checked.monitor.RecordOverflow(now)
 			}
-			if now%time.Second == 0 {
+			if now%answerInterval == 0 {
 				checked.acknowledgeBoth(now, 0, now, now)
 				checked.CheckPaths()
 			}
@@ -49,6 +49,23 @@ func TestOverloadLimitsTheProbesOfRepeatedChecks(t *testing.T) {
 		return probeCount
 	}
 	const budget = (overloadCheckBurst + overloadCheckRate*secondCount) / ordinaryCheckCost
-	assert.Greater(t, countProbes(false), 5*budget)
-	assert.InDelta(t, budget, countProbes(true), 1)
+	assert.Greater(t, countProbes(false, time.Second), 5*budget)
+	assert.InDelta(t, budget, countProbes(true, time.Second/2), 1)
+	assert.LessOrEqual(t, countProbes(true, time.Second), budget+secondCount*bothProviders.Len(), "each silence over maxStall adds a probe per path")
+}
+
+func TestPeerThatDiesDuringAnOverloadIsDownWithinASecond(t *testing.T) {
+	const start = time.Hour
+	dying := New(&Monitor{}, 0)
+	dying.SetProviders(bothProviders, 0)
+	dying.acknowledgeBoth(start, 0, start, start)
+	dying.monitor.RecordOverflow(start)
+	for range overloadCheckBurst {
+		dying.admitCheckProbe(start)
+	}
+	for now := start + Tick; now < start+time.Second; now += Tick {
+		dying.RecordSend(now, 0, wire.AckNormal, 200)
+		dying.Poll(now, now, &Actions{})
+	}
+	assert.False(t, dying.hasAlivePath())
 }
