@@ -117,7 +117,9 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
 	l.addInboundSamples(now, received, &ack)
 	ack.IsUninterrupted = now-state.resumedAt > interruptionMemory
-	ack.IsPortDown = l.profile.ProbeInterval == 0 && l.monitor.IsPortDown(provider)
+	if isPeerAnEdge := l.profile.ProbeInterval == 0; isPeerAnEdge {
+		ack.IsPortDown, ack.IsPortHeldDown = l.monitor.IsPortDown(provider), now < l.monitor.ports[provider].releaseAt.load()
+	}
 	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
 		ack.FullSizeAge = uint8(max(age, 0))
 	} else {

@@ -229,8 +229,8 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 			continue
 		}
 		pollAt = min(pollAt, l.handleAck(now, arrival, acked, ack))
-		if acked.liveness.isPeerPortDown != ack.IsPortDown {
-			acked.liveness.isPeerPortDown, pollAt = ack.IsPortDown, now
+		if state := &acked.liveness; state.isPeerPortDown != ack.IsPortDown || state.isPeerPortHeldDown != ack.IsPortHeldDown {
+			state.isPeerPortDown, state.isPeerPortHeldDown, pollAt = ack.IsPortDown, ack.IsPortHeldDown, now
 		}
 	}
 	if providers.Len() < 2 {

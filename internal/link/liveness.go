@@ -59,8 +59,8 @@ var (
 // liveness decides whether an outbound path delivers.
 type liveness struct {
 	isAlive bool
-	// isPeerPortDown is the peer's wire.Ack.IsPortDown.
-	isPeerPortDown bool
+	// These are the peer's wire.Ack.IsPortDown and IsPortHeldDown.
+	isPeerPortDown, isPeerPortHeldDown bool
 	// The acknowledgement of a datagram sent after suspectedAt ends the failure that began at downAt.
 	suspectedAt, downAt time.Duration
 	// expectations are in order of sentAt.

@@ -75,3 +75,18 @@ func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
 	assert.Equal(t, peerTimeouts{260 * time.Millisecond, maxStall}, measureTimeouts(110*time.Millisecond, 0))
 	assert.Equal(t, maxStall+100*time.Millisecond, measureTimeouts(0, 100*time.Millisecond).down)
 }
+
+func TestEdgeAvoidsAPortWhoseOutageFellBetweenItsProbes(t *testing.T) {
+	var popMonitor Monitor
+	popLink, edgeLink := New(&popMonitor, 0), newSilentLink()
+	popLink.SetProviders(bothProviders, 0)
+	popMonitor.ports[1].releaseAt.store(lastDeliveryAt + HoldDown)
+	for index, expected := range []Quality{Avoided, Healthy} {
+		now, encoded := lastDeliveryAt+time.Duration(index)*HoldDown, make([]byte, wire.AckSize)
+		popLink.BuildAck(now, 1).Encode(encoded)
+		var acks [wire.MaxProviders]wire.Ack
+		acks[1], _ = wire.ParseAck(encoded)
+		edgeLink.HandleAcks(now, 0, 1<<1, &acks)
+		assert.Equal(t, expected, edgeLink.rankPath(now, edgeLink.findPath(1)))
+	}
+}

@@ -121,7 +121,7 @@ func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
 		return Narrow
 	case now < l.getReleaseTime(p):
 		return Recovering
-	case p.isDrained || now < max(p.delay.stepEnd, p.overloadedUntil) || now < p.loss.avoidUntil,
+	case p.isDrained || p.liveness.isPeerPortHeldDown || now < max(p.delay.stepEnd, p.overloadedUntil) || now < p.loss.avoidUntil,
 		(p.size.mayBeNarrow() || p.isSuspect()) && !p.carriesExpedited(now):
 		return Avoided
 	}

@@ -43,6 +43,7 @@ const (
 	ackIsPortDown      = 16
 	ackIsOverflowing   = 32
 	ackIsUninterrupted = 64
+	ackIsPortHeldDown  = 128
 )
 
 // Ack tells a peer what has arrived on one of its outbound paths. The counts are cumulative and
@@ -70,6 +71,8 @@ type Ack struct {
 	// IsPortDown tells an edge that the PoP's port on Provider has failed. An idle edge would
 	// otherwise learn it only from the loss of a packet.
 	IsPortDown bool
+	// IsPortHeldDown is the same for the hold-down, because a short outage may fall between two probes.
+	IsPortHeldDown bool
 	// IsOverflowing says that the receiver itself has just dropped datagrams.
 	IsOverflowing bool
 	// IsUninterrupted says that the path has recently had no outage, however late its datagrams were read.
@@ -100,6 +103,9 @@ func (a Ack) Encode(value []byte) {
 	if a.IsPortDown {
 		value[ackFlagsOffset] |= ackIsPortDown
 	}
+	if a.IsPortHeldDown {
+		value[ackFlagsOffset] |= ackIsPortHeldDown
+	}
 	if a.IsUninterrupted {
 		value[ackFlagsOffset] |= ackIsUninterrupted
 	}
@@ -125,6 +131,7 @@ func ParseAck(value []byte) (Ack, bool) {
 		LossHint:        LossHint{min(LossScope(value[ackFlagsOffset]&ackScopeMask), ScopeAllPaths), value[ackFlagsOffset]&ackIsRecovery != 0},
 		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
 		IsPortDown:      value[ackFlagsOffset]&ackIsPortDown != 0,
+		IsPortHeldDown:  value[ackFlagsOffset]&ackIsPortHeldDown != 0,
 		IsUninterrupted: value[ackFlagsOffset]&ackIsUninterrupted != 0,
 		IsOverflowing:   value[ackFlagsOffset]&ackIsOverflowing != 0,
 		Lateness:        time.Duration(value[22]) * time.Millisecond,
