@@ -44,8 +44,23 @@ In the second row, the skipped probe left its deadline in the past, so workers n
 through. Edges still sent up to 83,000 checks a second. The likely reason is that an edge hears from its standby PoP only every 5 s,
 and so forgot the overload just before each probe. The three changes of the last row were not measured alone.
 
+## The budget broke a promise
+
+The first note on this design named a risk and accepted it: a PoP that dies just after a long stall finds its peers' budgets spent. It happened
+in one of the next five runs with PoP kills, at 4% steal. Edges without calls needed four probes at one a second, and their flows stopped for up to 5.8 s.
+
+The probes that a verdict needs are now exempt: one per path once the peer has been silent for 750 ms, and the rounds of a check that is as old.
+`TestPeerThatDiesDuringAnOverloadIsDownWithinASecond` fails without that.
+
 ## What remains
 
-- While the loops run, edges send 108,000 checks a second, because no acknowledgement tells them of the overload.
-- For 10 s after the recovery, notices and route probes add about 80,000 records a second, while hold-downs run out.
-- A PoP that dies within seconds of a long stall finds its peers' budgets partly spent. On links without calls, the verdict can then take longer.
+**The collapse is smaller, not gone.** With the exemption, one run on the idle machine did not recover in 25 s, nor did one beside a compiler. The host was slower by then, and the lab
+had 5 spare cores instead of 10, so the runs do not show what the exemption costs. One of two runs at 17% steal had also collapsed without it.
+
+| Thousand a second, 10 s after the loops | No budget | Budget with the exemption |
+| --- | --- | --- |
+| Checks and retries | 246 | 75 |
+| Full-size probes of PoPs | 45 | 25 |
+| Notices and route probes | not among the largest | 59 |
+
+Notices have no ceiling, and are the next candidate. While the loops run, edges also check at full rate, because no acknowledgement tells them of the overload.
