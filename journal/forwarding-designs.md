@@ -168,6 +168,9 @@ wireguard-go reached 3,545 on the host of the earlier series, where runners with
 therefore depends on the host. Three 4 s runs of the final code gave 5,912 against 2,649, 6,425 against 3,002, and, with
 the host withholding several cores, 551 against 149. A 2 s run on another machine gave 6,047 against 2,997.
 
+At d881398, without prefetching and huge pages, three 4 s runs at 4 to 8% steal time gave 6,254 against 3,359, 2,781 against 1,180
+and 3,406 against 1,878. Two of the three miss the target of twice wireguard-go's rate.
+
 ## One PoP with 1,119 peers
 
 The estimate was 180,000 packets per CPU-second. The first result was 50,000. With so many peers a message
@@ -230,7 +233,7 @@ One core, offered 170,000 packets a second, on a busy host. Ten alternating runs
 | --- | --- | --- |
 | Reference | 57 (24–76) | 1.3 |
 | With the prefetching and the checksum of [lab-cpu.md](lab-cpu.md) | 82 (66–95) | 1.8 |
-| **And its huge pages** | 93 (79–104) | 2.0 |
+| And its huge pages | 93 (79–104) | 2.0 |
 | And trains held 32 ms, in 8 MiB of buffers instead of 2 | 90 (69–111) | 2.3 |
 
 The second row's build also had other changes of that day, so it is not that design alone. A load that misses the cache and
@@ -241,6 +244,11 @@ With packets spread singly over 1,119 peers, the target is out of reach here. It
 The huge pages had a cost: collapsing the heap took the PoP's only core for up to a second, soon after its start. At 50,000
 packets a second, 11 of 12 first trials delivered only 4 to 94% in time, and another run lost 27% of the voice. Each collapse
 is now followed by a pause ten times as long. Six runs then delivered everything, with a voice p99 of 5 to 18 ms while it lasts.
+
+Prefetching and huge pages were both removed later (0f2a1ca), so the table's gains are not in the product. Without them, at 5dea32c,
+one core sustained 86 (84–95) thousand packets per CPU-second against 81 (76–92) for `baseline`, in three alternating runs: no gain
+beyond the noise. An earlier series on another host had sustained 121 against 104 thousand packets a second, and this one 91 against 86.
+The removal was not timed alone.
 
 ### Eight workers behind one mutex
 
