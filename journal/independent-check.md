@@ -173,7 +173,7 @@ The host was replaced before the fault schedule, and this run was not repeated.
 
 ### Faults of machines, disks and networks
 
-Each cell is `5ac45bc` / `be0a07e`. The worst host had 15% / 23% steal time. Bold losses had no fault of the data plane, and coincide with [herding](#calls-herd-onto-one-transit-pop-not-fixed).
+Each cell is `5ac45bc` / `be0a07e`. The worst host had 15% / 23% steal time. Bold losses had no fault of the data plane, and coincide with [herding](#calls-herd-onto-one-transit-pop).
 
 | Fault | Longest time without a write, s | Longest voice gap, ms | Voice packets lost |
 | --- | --- | --- | --- |
@@ -206,7 +206,7 @@ Each cell is `5ac45bc` / `be0a07e`. The worst host had 15% / 23% steal time. Bol
 
 ## Findings on 97 machines
 
-### Calls herd onto one transit PoP (not fixed)
+### Calls herd onto one transit PoP
 
 All PoPs of a region are about equally far apart, so small errors in the delays decide between routes, and decide alike for every
 pair. At `5ac45bc` the mean route of a call grew from 3.1 to 5.0 PoPs, and one PoP was in up to 68% of a second's sampled routes. The sample
@@ -296,7 +296,7 @@ The hosts, delays, traffic and schedule were as before, with an MTU of 1,500, at
 **Both runs failed**, and the check had two faults of its own:
 
 - PoPs and edges joined at the same time. One edge joined before both its PoPs, got no key for either, and ran without an uplink or a log line, also after a restart.
-  Its 14 UDP flows are `slow_recovery` violations of both runs, and are left out of the losses below. PoPs now join first.
+  Its 14 UDP flows are `slow_recovery` violations of both runs, and are left out of the losses below. `90c5064` refuses such a join, and PoPs now join first.
 - The first replica's host had no profile, so three faults of the leader (empty, old and full disk) were skipped.
 
 | Run | Violations | Cause |
@@ -310,3 +310,70 @@ so their round trips were below the physical one too. One such path attracts eve
 
 None of 8,125 writes was lost, and no packet was misdelivered, changed or duplicated. Bulk lost 1 packet in the rolling restart (296 before), and the
 PoPs counted 105 `utilization_limit` drops (5,423 before).
+
+### Second and third pass on 97 machines
+
+`8f020dc` reports a lower delay only once consecutive samples confirm it ([late hosts](late-hosts.md)). Both runs were made once at `d881398`, and once
+at `5dea32c` after two more fixes, on the same hosts but for the three destroyed ones. **None of the four runs had a violation**, and every fault of the leader hit the leader.
+The herd was gone, although the worst PoP host still had 12 to 20% steal time in each run. No host was as late as the 33% of the first pass.
+
+| | `d881398` | `5dea32c` |
+| --- | --- | --- |
+| Provider down: voice gap p50 / p99 / max | 95 / 161 / 187 ms | 81 / 188 / 251 ms |
+| Trading packets lost | 0 | 0 |
+| The leader knows 99% of the paths; epochs until then | 0.69 s; 2 | 0.85 s; 2 |
+| 99% of PoPs have reported that epoch | 1.14 s | 1.33 s |
+| Busiest PoP killed: voice gap p50 / p99 / max; longest bulk gap | 89 / 221 / 222 ms; 837 ms | 162 / 228 / 228 ms; 839 ms |
+| It returns: longest voice gap, without loss | 757 ms | 649 ms |
+| Highest stretch | 1.012 | 1.014 |
+| Highest transit load of a PoP, packets a second (26,500 in the first pass) | 2,900 | 4,500 |
+| Cores per PoP, idle / loaded; largest RSS | 0.14 / 0.31; 86 MB | 0.14 / 0.31; 99 MB |
+| Cores of the leader; largest RSS of a replica | 0.42 / 0.92; 265 MB | 0.43 / 0.92; 241 MB |
+| Cores of all 9,000 edges | 4.4 / 17.1; 23 MB | 4.6 / 17.5; 24 MB |
+
+This still misses 150 ms at p99, 1 s for the rollout, and 5% of a core for an idle PoP. The return of a PoP now delays calls for longer than its failure.
+The cause is not traced. In the third pass each such gap over 250 ms had an end in that PoP's region, whose 3,000 edges share 9 hosts.
+
+Each cell is `d881398` / `5dea32c`.
+
+| Fault | Longest time without a write, s | Longest voice gap, ms | Voice packets lost |
+| --- | --- | --- | --- |
+| Power loss on the leader and a follower | 0.9 / 0.9 | 109 / 88 | 0 / 0 |
+| Power loss on all replicas, for 14 s | 15.9 / 15.7 | 63 / 103 | 0 / 0 |
+| Meanwhile, power loss on 5 PoPs | | 246 / 263 | 932 / 1,072 |
+| They restart, still without a controller | | 818 / 808 | 0 / 0 |
+| The leader restarts with an empty disk | 0.7 / 0.7 | 105 / 63 | 0 / 0 |
+| The leader restarts with a disk that is a minute old | 0.7 / 0.7 | 75 / 61 | 0 / 0 |
+| All replicas' disks at 20 operations a second | 0.6 / 0.5 | 58 / 94 | 0 / 0 |
+| The leader's disk is full | 0.8 / 0.7 | 51 / 67 | 0 / 0 |
+| The leader and a follower cannot send to other nodes | 1.9 / 1.2 | 59 / 140 | 0 / 0 |
+| Two pairs of replicas reach only the fifth | 0.8 / 1.3 | 56 / 61 | 0 / 0 |
+| All 12,800 paths between two regions are cut | 0.3 / 0.2 | 1,081 / 1,216 | 21,338 / 21,496 |
+| 5 PoPs can send to no PoP but each other, for 8 s | 0.2 / 0.2 | 1,239 / 1,178 | 2,650 / 2,676 |
+| The leader is paused | 0.9 / 0.6 | 71 / 50 | 0 / 0 |
+| 5 PoPs are paused | 0.1 / 0.1 | 222 / 228 | 599 / 605 |
+| The clocks of a third of the hosts step by a day | 0.2 / 0.1 | 51 / 63 | 1 / 2 |
+| Rolling drain, restart and immediate undrain of 6 PoPs | 0.1 / 0.2 | 158 / 205 | 0 / 0 |
+| The hosts of 5 PoPs are destroyed | 0.2 / 0.1 | 303 / 359 | 785 / 814 |
+
+None of 7,980 and 8,177 writes was lost, and none of 26,066 and 26,397 reads was stale or partial. Of 28.7 million packets in each run, none was misdelivered, changed or
+duplicated, and 379,000 and 381,000 sampled route headers had no loop or changed list. The rolling restart lost no packet of any class. One bulk packet
+was dropped at its utilization limit during the slow disks of the second pass. The packets lost at the clock steps are not traced.
+
+### On one machine
+
+Each lab had 8 cores of its own, and all were valid. Only the scenario with moving prefixes had duplicates: 18 and 7.
+
+| | `d881398` | `5dea32c` |
+| --- | --- | --- |
+| `lab.sh`, both checkers | Pass | Pass |
+| Chaos seeds 401 to 430 | 29; **406 fails** | 29; **406 fails** |
+| The 10 directed scenarios | 9; **`flapping` fails** | 10, and `flapping` twice more |
+| The three scenarios with stalls | 3 | 3 |
+
+In `flapping`, a flow with a packet every 2 s lost two in a row to outages of 400 ms: a gap of 4 s, which `5dea32c` fixes.
+
+Seed 406 is not fixed or traced. In both runs, the same call had not returned to its best route 5.3 s after the repair of a cable that had been cut for 1.9 s. Its stretch was 1.198 and 1.132, in one window of 1 s.
+The second run had one more such window, of another call, at 1.156, 5 s after a provider had lost 4% for 330 ms.
+
+At `5dea32c` the black box and the lab agreed: 41 and 43 voice packets lost in the provider outage, 50 and 50 in the PoP's kill, 43 and 37 without a controller, and a utilization of 83.0 and 83.2%.
