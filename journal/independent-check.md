@@ -276,7 +276,7 @@ The lab counts duplicates but fails no promise for them, so a passing `lab run` 
 
 Of chaos seeds 501 to 512 in virtual time, 9 passed. Two broke a promise, and their shortened schedules passed on the code before hedging. In seed 503 a default-class flow stopped for 3,024 ms
 under three faults (fixed in `b91d287`). In seed 509 three calls had a stretch of 3.6 for a second, 8 s after a PoP's restart. Seed 511 found a crash in a new
-measurement of the lab's checker (fixed in `db22e4b`).
+measurement of the lab's checker (fixed in `db22e4b`). At `5dea32c`, seed 511 and both shortened schedules pass.
 
 ### New uses of Linux
 
