@@ -82,7 +82,7 @@ lost disk had restarted:
 
 On hosts that withheld 6 to 17% of the CPU time, every run with traffic was invalid. [lab-cpu.md](lab-cpu.md) continues from there.
 
-## Where it stands
+## Failures on a busier host
 
 | Commit | Scenario | Result |
 | --- | --- | --- |
@@ -107,3 +107,29 @@ Six more runs of 3430af9 on another 32-core machine, none repeated. Two passed:
 
 Three passes in a row on a quiet host had suggested that the promises hold at this size. They do not with a few percent of steal,
 so the lab has too little headroom or the nodes amplify a stall. Trace the cable cut first: it is the only valid run over 3 s.
+
+## Where it stands
+
+The nodes did amplify stalls, and the lab gained no headroom ([lab-cpu.md](lab-cpu.md)).
+
+| Failure | Cause, or likely cause | Entry |
+| --- | --- | --- |
+| Voice lost in controller faults | A stall of 100 ms counted as an overload, and the backlog was dropped | [overload.md](overload.md) |
+| Calls avoided a healthy primary PoP | A stall counted as a dead peer | [hedging.md](hedging.md) |
+| 3.3 s after a cable cut | Sparse flows waited for verdicts on idle paths | [cable-cut.md](cable-cut.md) |
+| Calls stayed off a newly fast path | The herd's own overflow became a loss verdict; seen only in virtual time | [queue-fit.md](queue-fit.md) |
+| Invalid runs collapsed | Checks had no ceiling. Only partly fixed. | [congestion-collapse.md](congestion-collapse.md) |
+
+All runs with faults on an idle machine since the check budget. Each was valid, apart from one that was stopped after the failure below.
+
+| Commit | Scenarios | Steal | Result |
+| --- | --- | --- | --- |
+| 3aec308 | Seven faults, with two seeds; `scale-herding`; `scale-changes`; eight mixed faults; three controller faults | 0 to 2% | All 6 pass |
+| d881398 | Seven faults, three times | 2, 4, 1% | The second **failed**, with outages of 5.8 s, because of the check budget |
+| 5dea32c | Seven faults, three times in a row, then with seed 31, and with seed 32 and other victims; the four `scale-` scenarios | 0 to 2% | All 9 pass |
+
+The earlier failures came at 7% steal, and no run of 5dea32c had over 2%. So these runs alone do not show that the fixes hold there. The runs on separate
+machines, whose worst hosts had 14 to 16%, are the better evidence ([independent-check.md](independent-check.md)).
+
+No kill of replicas lost a packet. Four of the ten seven-fault runs count one lost packet in the controller partition, whose window ends when a provider fails. For two, the flow's longest
+gap was far below its packet interval, so the packet was the window's last, and most likely met that outage a few milliseconds late. The other two were calls, for which the report cannot tell.
