@@ -9,7 +9,7 @@ import (
 )
 
 // version names the release and its packages.
-const version = "0.1.0"
+const version = "0.2.0"
 
 // formatVersion adds the commit, if the binary was built in a clone, and the toolchain.
 func formatVersion() string {
