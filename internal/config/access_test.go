@@ -102,7 +102,8 @@ func TestJoinAssignsNearestPopsOnce(t *testing.T) {
 	for index, name := range []string{"iad", "lhr", "sin"} {
 		nodeID, err := admin.mustCreateToken(formatJoinToken("pop", name)).joinNode("", byte(index), nil)
 		require.NoError(t, err)
-		assert.Equal(t, name, admin.machine.State().FindPopByNodeID(nodeID).GetName())
+		state := admin.machine.State()
+		assert.EqualValues(t, state.FindObject(vasterlinev1.KindPop, name).GetPop().GetId(), state.FindMemberByNodeID(nodeID).PoP)
 	}
 	edge := admin.mustCreateToken(formatJoinToken("site", "globex-1"))
 	_, err := edge.joinNode("without-delays", 9, nil)

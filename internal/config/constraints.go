@@ -27,6 +27,9 @@ func (s *State) checkConstraints(key objectKey) *Error {
 			return newFieldError(claim.field, "%s already has %s", user, claim.resource)
 		}
 	}
+	if err := checkMemberClaims(object); err != nil {
+		return err
+	}
 	site := object.GetSite()
 	if site.GetIdentity() != nil && len(site.Pops) == 0 {
 		return newFieldError("pops", "a site with an identity needs at least one PoP")

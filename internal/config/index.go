@@ -155,16 +155,14 @@ type claim struct {
 
 func formatNodeResource(nodeID uint64) string { return "the node ID " + strconv.FormatUint(nodeID, 10) }
 
-// FindPopByNodeID returns the PoP whose current identity has nodeID, or nil.
-func (s *State) FindPopByNodeID(nodeID uint64) *vasterlinev1.Pop {
-	key, _ := s.index.findOtherUser(formatNodeResource(nodeID), "")
-	return s.findByKey(key).GetPop()
+func newKeyClaim(identityField string, identity *vasterlinev1.Identity) claim {
+	return claim{identityField + ".public_key", "the key " + hex.EncodeToString(identity.PublicKey)}
 }
 
 func listClaims(object *vasterlinev1.Object) []claim {
 	var claims []claim
 	if identity := object.GetIdentity(); identity != nil {
-		claims = append(claims, claim{"identity.public_key", "the key " + hex.EncodeToString(identity.PublicKey)})
+		claims = append(claims, newKeyClaim("identity", identity))
 	}
 	if identity := object.GetPop().GetIdentity(); identity != nil {
 		claims = append(claims, claim{"identity.node_id", formatNodeResource(identity.NodeId)})
@@ -177,5 +175,5 @@ func listClaims(object *vasterlinev1.Object) []claim {
 	} else if policy != nil {
 		claims = append(claims, claim{"tenant", "the rules that apply to every tenant"})
 	}
-	return claims
+	return append(claims, listMemberClaims(object.GetPop())...)
 }

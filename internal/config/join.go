@@ -28,15 +28,17 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 		return newFieldError("public_key", "is required to join as %s", formatObjectName(subject.Kind, subject.Name))
 	}
 	// Revoking first gives a new node ID even to a node that kept its key.
-	key := newObjectKey(subject.Kind, subject.Name)
+	key := t.next.parseNodeKey(subject.Kind, subject.Name)
+	key.hasIndex = true
 	if err := cmp.Or(t.setIdentity(key, nil), t.setIdentity(key, request.PublicKey)); err != nil {
 		return err
 	}
-	if pop := t.next.findByKey(key).GetPop(); pop != nil && len(request.WireguardPublicKey) > 0 {
-		pop.Identity.WireguardPublicKey = request.WireguardPublicKey
+	object := t.next.findByKey(key.objectKey)
+	if object.GetPop() != nil && len(request.WireguardPublicKey) > 0 {
+		object.GetNodeIdentity(key.index).WireguardPublicKey = request.WireguardPublicKey
 		return validatePublicKey("wireguard_public_key", request.WireguardPublicKey)
 	}
-	if site := t.next.findByKey(key).GetSite(); site != nil && len(site.Pops) == 0 {
+	if site := object.GetSite(); site != nil && len(site.Pops) == 0 {
 		if site.Pops = t.next.selectNearestPops(request.PopDelaysUs); len(site.Pops) == 0 {
 			return newError(connect.CodeFailedPrecondition, "site %q has no PoPs, and no undrained PoP answered its edge", site.Name)
 		}
@@ -58,7 +60,7 @@ func (s *State) ListJoinPops() []*vasterlinev1.PopEndpoint {
 	var endpoints []*vasterlinev1.PopEndpoint
 	providerIDs := s.getProviderIDs()
 	for object := range s.Objects(vasterlinev1.KindPop) {
-		if pop := object.GetPop(); pop.Identity != nil && !pop.Drained {
+		if pop := object.GetPop(); pop.HasJoined() && !pop.Drained {
 			endpoints = append(endpoints, vasterlinev1.NewPopEndpoint(pop, providerIDs))
 		}
 	}

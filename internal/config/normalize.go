@@ -86,9 +86,18 @@ func validateRates(field string, ratesMbps map[string]float64) *Error {
 }
 
 // sortKeys makes every replica report the same one of several errors.
-func sortKeys(rates map[string]float64) []string { return slices.Sorted(maps.Keys(rates)) }
+func sortKeys[V any](values map[string]V) []string { return slices.Sorted(maps.Keys(values)) }
 
-func normalizePop(pop *vasterlinev1.Pop) *Error {
+func normalizeAddress(field, text string) (string, *Error) {
+	address, err := netip.ParseAddrPort(text)
+	ip := address.Addr().Unmap()
+	if err != nil || address.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
+		return "", newFieldError(field, "%q is not a unicast IP address and port, such as 192.0.2.1:7000 or [2001:db8::1]:7000", text)
+	}
+	return netip.AddrPortFrom(ip, address.Port()).String(), nil
+}
+
+func normalizePop(pop *vasterlinev1.Pop) (err *Error) {
 	if len(pop.Ports) == 0 {
 		return newFieldError("ports", "at least one port is required")
 	}
@@ -100,12 +109,9 @@ func normalizePop(pop *vasterlinev1.Pop) *Error {
 		if findPort(pop, port.Provider) != port {
 			return newFieldError(field+".provider", "the PoP already has a port on provider %q", port.Provider)
 		}
-		address, err := netip.ParseAddrPort(port.Address)
-		ip := address.Addr().Unmap()
-		if err != nil || address.Port() == 0 || ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
-			return newFieldError(field+".address", "%q is not a unicast IP address and port, such as 192.0.2.1:7000 or [2001:db8::1]:7000", port.Address)
+		if port.Address, err = normalizeAddress(field+".address", port.Address); err != nil {
+			return err
 		}
-		port.Address = netip.AddrPortFrom(ip, address.Port()).String()
 		if err := cmp.Or(
 			validateRange(field+".capacity_mbps", port.CapacityMbps, minRateMbps, maxRateMbps),
 			validateRange(field+".path_capacity_mbps", port.PathCapacityMbps, 0, maxRateMbps),
@@ -114,7 +120,7 @@ func normalizePop(pop *vasterlinev1.Pop) *Error {
 			return err
 		}
 	}
-	return cmp.Or(validateRange("latitude", pop.Latitude, -90, 90), validateRange("longitude", pop.Longitude, -180, 180))
+	return cmp.Or(validateRange("latitude", pop.Latitude, -90, 90), validateRange("longitude", pop.Longitude, -180, 180), normalizeMembers(pop))
 }
 
 func findPort(pop *vasterlinev1.Pop, provider string) *vasterlinev1.Port {

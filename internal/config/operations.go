@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 
 	"connectrpc.com/connect"
@@ -16,14 +15,15 @@ func (t *transaction) applyOperations(operations []*vasterlinev1.Operation) *Err
 		if err := validateKind(kind); err != nil {
 			return newFieldError(formatElement("operations", index), "%v", err)
 		}
-		if err := t.applyOperation(newObjectKey(kind, name), operation); err != nil {
+		if err := t.applyOperation(t.next.parseNodeKey(kind, name), operation); err != nil {
 			return err.withObject(kind, name)
 		}
 	}
 	return nil
 }
 
-func (t *transaction) applyOperation(key objectKey, operation *vasterlinev1.Operation) *Error {
+func (t *transaction) applyOperation(node nodeKey, operation *vasterlinev1.Operation) *Error {
+	key := node.objectKey
 	stored := t.base.findByKey(key)
 	if err := authorizeOperation(t.actor, operation, stored); err != nil {
 		return err
@@ -33,9 +33,11 @@ func (t *transaction) applyOperation(key objectKey, operation *vasterlinev1.Oper
 	}
 	switch {
 	case operation.GetSetIdentity() != nil:
-		return t.setIdentity(key, operation.GetSetIdentity().PublicKey)
+		return t.setIdentity(node, operation.GetSetIdentity().PublicKey)
 	case operation.GetSetDrained() != nil:
-		return t.setDrained(key, operation.GetSetDrained())
+		return t.setDrained(node, operation.GetSetDrained())
+	case operation.GetDelete() != nil && node.hasIndex:
+		return t.deleteMember(node)
 	case t.isWritten[key]:
 		return newFieldError("name", "the object occurs more than once in the batch")
 	case operation.GetPut() != nil:
@@ -45,7 +47,7 @@ func (t *transaction) applyOperation(key objectKey, operation *vasterlinev1.Oper
 	case stored.GetClass().GetName() == defaultName:
 		return newError(connect.CodeFailedPrecondition, "cannot be deleted: packets that match no rule use it")
 	}
-	t.next.tokens.Delete(formatJoinTokenName(key.getKindAndName()))
+	t.deleteJoinTokens(node, stored)
 	if tenant := stored.GetTenant(); tenant != nil {
 		t.deleteTenantTokens(tenant.Name)
 	}
@@ -57,6 +59,7 @@ func (t *transaction) putObject(key objectKey, object, stored *vasterlinev1.Obje
 	if stored != nil && stored.GetOwner() != object.GetOwner() {
 		return newFieldError("tenant", "cannot change from %q to %q; delete the object first", stored.GetOwner(), object.GetOwner())
 	}
+	mergeMembers(object.GetPop(), stored.GetPop())
 	if err := cmp.Or(normalizeObject(object), t.assignID(object, stored)); err != nil {
 		return err
 	}
@@ -128,36 +131,13 @@ func (s *State) findFreeID(kind string, firstID uint32) (uint32, *Error) {
 	return 0, newCountError(kind, len(isUsed))
 }
 
-func (t *transaction) setIdentity(key objectKey, publicKey []byte) *Error {
-	object, err := t.editObject(key)
+func (t *transaction) setDrained(key nodeKey, request *vasterlinev1.SetDrained) *Error {
+	object, err := t.editObject(key.objectKey)
 	if err != nil {
 		return err
 	}
-	identity := object.GetIdentity()
-	if len(publicKey) == 0 {
-		identity = nil
-	} else if err := validatePublicKey("public_key", publicKey); err != nil {
-		return err
-	} else if !bytes.Equal(publicKey, identity.GetPublicKey()) {
-		t.next.lastNodeID++
-		identity = &vasterlinev1.Identity{NodeId: t.next.lastNodeID, PublicKey: publicKey}
-	}
-	switch body := object.Kind.(type) {
-	case *vasterlinev1.Object_Pop:
-		body.Pop.Identity = identity
-	case *vasterlinev1.Object_Site:
-		body.Site.Identity = identity
-	default:
-		return newFieldError("identity", "only a PoP or a site has an identity")
-	}
-	t.next.tokens.Delete(formatJoinTokenName(key.getKindAndName()))
-	return nil
-}
-
-func (t *transaction) setDrained(key objectKey, request *vasterlinev1.SetDrained) *Error {
-	object, err := t.editObject(key)
-	if err != nil {
-		return err
+	if key.hasIndex {
+		return setMemberDrained(object.GetPop(), key.index, request)
 	}
 	if request.Provider == "" {
 		object.GetPop().Drained = request.Drained

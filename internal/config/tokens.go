@@ -19,7 +19,10 @@ func NewTokenID(token *vasterlinev1.Token) *statev1.TokenId {
 	return &statev1.TokenId{Name: token.GetName(), CreateUnixTimeNs: token.GetCreateTime().AsTime().UnixNano()}
 }
 
-func formatJoinTokenName(kind, name string) string { return kind + "/" + name }
+// formatJoinTokenName gives node 0 one token, whether or not name has its index.
+func formatJoinTokenName(kind, name string) string {
+	return kind + "/" + strings.TrimSuffix(name, "/0")
+}
 
 // SplitJoinTokenName returns the subject of a join token.
 func SplitJoinTokenName(tokenName string) (kind, name string) {
@@ -125,7 +128,7 @@ func (s *State) validateJoinToken(token *vasterlinev1.Token) *Error {
 		return validateName("subject.name", name)
 	case kind != vasterlinev1.KindPop && kind != vasterlinev1.KindSite:
 		return newFieldError("subject.kind", "%q is not one of pop, site, replica", kind)
-	case s.FindObject(kind, name) == nil:
+	case s.findByKey(s.parseNodeKey(kind, name).objectKey) == nil:
 		return newFieldError("subject", "%s does not exist; create it first", formatObjectName(kind, name))
 	}
 	return nil

@@ -75,7 +75,7 @@ func New(options Options) (*Replica, error) {
 		Authority: options.Credentials.Authority(),
 		Config:    r.machine,
 		FindPoP: func(nodeID uint64) wire.PoPID {
-			return wire.PoPID(r.machine.State().FindPopByNodeID(nodeID).GetId())
+			return r.machine.State().FindMemberByNodeID(nodeID).PoP
 		},
 		Cluster: r.store,
 		Planner: r.planner,

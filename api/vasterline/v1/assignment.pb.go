@@ -113,12 +113,15 @@ func (x *Assignment) GetPrefixes() []string {
 
 // PopEndpoint is what a node needs to open a session with a PoP.
 type PopEndpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Ports         []*PortEndpoint        `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
-	Drained       bool                   `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The key and the addresses are those of the first member that has joined.
+	PublicKey []byte          `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Ports     []*PortEndpoint `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	Drained   bool            `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The members that have joined. Empty for a PoP that declares none.
+	Members       []*MemberEndpoint `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +191,83 @@ func (x *PopEndpoint) GetDrained() bool {
 	return false
 }
 
+func (x *PopEndpoint) GetMembers() []*MemberEndpoint {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// MemberEndpoint is one machine of a PoP.
+type MemberEndpoint struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Index     uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Parallel to PopEndpoint.ports.
+	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Drained       bool     `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberEndpoint) Reset() {
+	*x = MemberEndpoint{}
+	mi := &file_vasterline_v1_assignment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberEndpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberEndpoint) ProtoMessage() {}
+
+func (x *MemberEndpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_assignment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberEndpoint.ProtoReflect.Descriptor instead.
+func (*MemberEndpoint) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_assignment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberEndpoint) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MemberEndpoint) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *MemberEndpoint) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *MemberEndpoint) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 // PortEndpoint is a PoP's advertised address on one provider.
 type PortEndpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -200,7 +280,7 @@ type PortEndpoint struct {
 
 func (x *PortEndpoint) Reset() {
 	*x = PortEndpoint{}
-	mi := &file_vasterline_v1_assignment_proto_msgTypes[2]
+	mi := &file_vasterline_v1_assignment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +292,7 @@ func (x *PortEndpoint) String() string {
 func (*PortEndpoint) ProtoMessage() {}
 
 func (x *PortEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_assignment_proto_msgTypes[2]
+	mi := &file_vasterline_v1_assignment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +305,7 @@ func (x *PortEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortEndpoint.ProtoReflect.Descriptor instead.
 func (*PortEndpoint) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_assignment_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_v1_assignment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PortEndpoint) GetProviderId() uint32 {
@@ -263,14 +343,21 @@ const file_vasterline_v1_assignment_proto_rawDesc = "" +
 	"\asite_id\x18\x03 \x01(\rR\x06siteId\x12.\n" +
 	"\x04pops\x18\x04 \x03(\v2\x1a.vasterline.v1.PopEndpointR\x04pops\x12\x16\n" +
 	"\x06routes\x18\x05 \x03(\tR\x06routes\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\x9d\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xd6\x01\n" +
 	"\vPopEndpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x121\n" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.vasterline.v1.PortEndpointR\x05ports\x12\x18\n" +
-	"\adrained\x18\x05 \x01(\bR\adrained\"c\n" +
+	"\adrained\x18\x05 \x01(\bR\adrained\x127\n" +
+	"\amembers\x18\x06 \x03(\v2\x1d.vasterline.v1.MemberEndpointR\amembers\"}\n" +
+	"\x0eMemberEndpoint\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x18\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\"c\n" +
 	"\fPortEndpoint\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\rR\n" +
 	"providerId\x12\x18\n" +
@@ -289,20 +376,22 @@ func file_vasterline_v1_assignment_proto_rawDescGZIP() []byte {
 	return file_vasterline_v1_assignment_proto_rawDescData
 }
 
-var file_vasterline_v1_assignment_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_vasterline_v1_assignment_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_vasterline_v1_assignment_proto_goTypes = []any{
-	(*Assignment)(nil),   // 0: vasterline.v1.Assignment
-	(*PopEndpoint)(nil),  // 1: vasterline.v1.PopEndpoint
-	(*PortEndpoint)(nil), // 2: vasterline.v1.PortEndpoint
+	(*Assignment)(nil),     // 0: vasterline.v1.Assignment
+	(*PopEndpoint)(nil),    // 1: vasterline.v1.PopEndpoint
+	(*MemberEndpoint)(nil), // 2: vasterline.v1.MemberEndpoint
+	(*PortEndpoint)(nil),   // 3: vasterline.v1.PortEndpoint
 }
 var file_vasterline_v1_assignment_proto_depIdxs = []int32{
 	1, // 0: vasterline.v1.Assignment.pops:type_name -> vasterline.v1.PopEndpoint
-	2, // 1: vasterline.v1.PopEndpoint.ports:type_name -> vasterline.v1.PortEndpoint
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: vasterline.v1.PopEndpoint.ports:type_name -> vasterline.v1.PortEndpoint
+	2, // 2: vasterline.v1.PopEndpoint.members:type_name -> vasterline.v1.MemberEndpoint
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_assignment_proto_init() }
@@ -316,7 +405,7 @@ func file_vasterline_v1_assignment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_assignment_proto_rawDesc), len(file_vasterline_v1_assignment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

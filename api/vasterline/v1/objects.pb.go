@@ -69,7 +69,7 @@ func (x Class_Objective) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Class_Objective.Descriptor instead.
 func (Class_Objective) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{7, 0}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Object is one configuration object. Objects refer to each other by name. The controller
@@ -357,9 +357,13 @@ type Pop struct {
 	Identity *Identity `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	Ports    []*Port   `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
 	// A drained PoP carries traffic only when nothing else can.
-	Drained       bool    `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
-	Latitude      float64 `protobuf:"fixed64,6,opt,name=latitude,proto3" json:"latitude,omitempty"`
-	Longitude     float64 `protobuf:"fixed64,7,opt,name=longitude,proto3" json:"longitude,omitempty"`
+	Drained   bool    `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	Latitude  float64 `protobuf:"fixed64,6,opt,name=latitude,proto3" json:"latitude,omitempty"`
+	Longitude float64 `protobuf:"fixed64,7,opt,name=longitude,proto3" json:"longitude,omitempty"`
+	// The PoP's machines, which share its ports and their capacity. Member 0 always exists, with
+	// `identity` and the addresses of `ports`, so it needs an element only for its other settings.
+	// A put keeps the stored members that it does not list.
+	Members       []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +447,94 @@ func (x *Pop) GetLongitude() float64 {
 	return 0
 }
 
+func (x *Pop) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Member is one machine of a PoP. Operations and join tokens name it "POP/INDEX".
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 to 15.
+	Index    uint32    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Identity *Identity `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Advertised IP address and UDP port, by provider name. Every port of the PoP needs one.
+	Addresses map[string]string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A drained member carries traffic only when no other member can.
+	Drained bool `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Customer packets that the machine can forward. 0 means no limit.
+	MaxPacketsPerSecond float64 `protobuf:"fixed64,5,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_vasterline_v1_objects_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_objects_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Member) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Member) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Member) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Member) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *Member) GetMaxPacketsPerSecond() float64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
+	}
+	return 0
+}
+
 // Port is a PoP's connection to one provider.
 type Port struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +554,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[4]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +566,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[4]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +579,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Port) GetProvider() string {
@@ -544,7 +636,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[5]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +648,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[5]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +661,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenant) GetName() string {
@@ -609,7 +701,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[6]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +713,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[6]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +726,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Site) GetName() string {
@@ -711,7 +803,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[7]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +815,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[7]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +828,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Class) GetName() string {
@@ -787,7 +879,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[8]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +891,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[8]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +904,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Policy) GetName() string {
@@ -860,7 +952,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[9]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +964,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[9]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +977,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rule) GetName() string {
@@ -983,7 +1075,7 @@ type ConfigUpdate struct {
 
 func (x *ConfigUpdate) Reset() {
 	*x = ConfigUpdate{}
-	mi := &file_vasterline_v1_objects_proto_msgTypes[10]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1087,7 @@ func (x *ConfigUpdate) String() string {
 func (*ConfigUpdate) ProtoMessage() {}
 
 func (x *ConfigUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_objects_proto_msgTypes[10]
+	mi := &file_vasterline_v1_objects_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1100,7 @@ func (x *ConfigUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigUpdate.ProtoReflect.Descriptor instead.
 func (*ConfigUpdate) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_v1_objects_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfigUpdate) GetGeneration() uint32 {
@@ -1067,7 +1159,7 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
-	"\x14wireguard_public_key\x18\x03 \x01(\fR\x12wireguardPublicKey\"\xdd\x01\n" +
+	"\x14wireguard_public_key\x18\x03 \x01(\fR\x12wireguardPublicKey\"\x8e\x02\n" +
 	"\x03Pop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x123\n" +
@@ -1075,7 +1167,17 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\x05ports\x18\x04 \x03(\v2\x13.vasterline.v1.PortR\x05ports\x12\x18\n" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12\x1a\n" +
 	"\blatitude\x18\x06 \x01(\x01R\blatitude\x12\x1c\n" +
-	"\tlongitude\x18\a \x01(\x01R\tlongitude\"\xec\x02\n" +
+	"\tlongitude\x18\a \x01(\x01R\tlongitude\x12/\n" +
+	"\amembers\x18\b \x03(\v2\x15.vasterline.v1.MemberR\amembers\"\xa4\x02\n" +
+	"\x06Member\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x123\n" +
+	"\bidentity\x18\x02 \x01(\v2\x17.vasterline.v1.IdentityR\bidentity\x12B\n" +
+	"\taddresses\x18\x03 \x03(\v2$.vasterline.v1.Member.AddressesEntryR\taddresses\x12\x18\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\x123\n" +
+	"\x16max_packets_per_second\x18\x05 \x01(\x01R\x13maxPacketsPerSecond\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x02\n" +
 	"\x04Port\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
@@ -1150,44 +1252,49 @@ func file_vasterline_v1_objects_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_v1_objects_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_vasterline_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_vasterline_v1_objects_proto_goTypes = []any{
 	(Class_Objective)(0), // 0: vasterline.v1.Class.Objective
 	(*Object)(nil),       // 1: vasterline.v1.Object
 	(*Provider)(nil),     // 2: vasterline.v1.Provider
 	(*Identity)(nil),     // 3: vasterline.v1.Identity
 	(*Pop)(nil),          // 4: vasterline.v1.Pop
-	(*Port)(nil),         // 5: vasterline.v1.Port
-	(*Tenant)(nil),       // 6: vasterline.v1.Tenant
-	(*Site)(nil),         // 7: vasterline.v1.Site
-	(*Class)(nil),        // 8: vasterline.v1.Class
-	(*Policy)(nil),       // 9: vasterline.v1.Policy
-	(*Rule)(nil),         // 10: vasterline.v1.Rule
-	(*ConfigUpdate)(nil), // 11: vasterline.v1.ConfigUpdate
-	nil,                  // 12: vasterline.v1.Port.PathCapacityOverridesMbpsEntry
-	nil,                  // 13: vasterline.v1.Site.ClassRatesMbpsEntry
+	(*Member)(nil),       // 5: vasterline.v1.Member
+	(*Port)(nil),         // 6: vasterline.v1.Port
+	(*Tenant)(nil),       // 7: vasterline.v1.Tenant
+	(*Site)(nil),         // 8: vasterline.v1.Site
+	(*Class)(nil),        // 9: vasterline.v1.Class
+	(*Policy)(nil),       // 10: vasterline.v1.Policy
+	(*Rule)(nil),         // 11: vasterline.v1.Rule
+	(*ConfigUpdate)(nil), // 12: vasterline.v1.ConfigUpdate
+	nil,                  // 13: vasterline.v1.Member.AddressesEntry
+	nil,                  // 14: vasterline.v1.Port.PathCapacityOverridesMbpsEntry
+	nil,                  // 15: vasterline.v1.Site.ClassRatesMbpsEntry
 }
 var file_vasterline_v1_objects_proto_depIdxs = []int32{
 	2,  // 0: vasterline.v1.Object.provider:type_name -> vasterline.v1.Provider
 	4,  // 1: vasterline.v1.Object.pop:type_name -> vasterline.v1.Pop
-	6,  // 2: vasterline.v1.Object.tenant:type_name -> vasterline.v1.Tenant
-	7,  // 3: vasterline.v1.Object.site:type_name -> vasterline.v1.Site
-	8,  // 4: vasterline.v1.Object.class:type_name -> vasterline.v1.Class
-	9,  // 5: vasterline.v1.Object.policy:type_name -> vasterline.v1.Policy
+	7,  // 2: vasterline.v1.Object.tenant:type_name -> vasterline.v1.Tenant
+	8,  // 3: vasterline.v1.Object.site:type_name -> vasterline.v1.Site
+	9,  // 4: vasterline.v1.Object.class:type_name -> vasterline.v1.Class
+	10, // 5: vasterline.v1.Object.policy:type_name -> vasterline.v1.Policy
 	3,  // 6: vasterline.v1.Pop.identity:type_name -> vasterline.v1.Identity
-	5,  // 7: vasterline.v1.Pop.ports:type_name -> vasterline.v1.Port
-	12, // 8: vasterline.v1.Port.path_capacity_overrides_mbps:type_name -> vasterline.v1.Port.PathCapacityOverridesMbpsEntry
-	3,  // 9: vasterline.v1.Site.identity:type_name -> vasterline.v1.Identity
-	13, // 10: vasterline.v1.Site.class_rates_mbps:type_name -> vasterline.v1.Site.ClassRatesMbpsEntry
-	0,  // 11: vasterline.v1.Class.objective:type_name -> vasterline.v1.Class.Objective
-	10, // 12: vasterline.v1.Policy.rules:type_name -> vasterline.v1.Rule
-	1,  // 13: vasterline.v1.ConfigUpdate.deleted:type_name -> vasterline.v1.Object
-	1,  // 14: vasterline.v1.ConfigUpdate.put:type_name -> vasterline.v1.Object
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 7: vasterline.v1.Pop.ports:type_name -> vasterline.v1.Port
+	5,  // 8: vasterline.v1.Pop.members:type_name -> vasterline.v1.Member
+	3,  // 9: vasterline.v1.Member.identity:type_name -> vasterline.v1.Identity
+	13, // 10: vasterline.v1.Member.addresses:type_name -> vasterline.v1.Member.AddressesEntry
+	14, // 11: vasterline.v1.Port.path_capacity_overrides_mbps:type_name -> vasterline.v1.Port.PathCapacityOverridesMbpsEntry
+	3,  // 12: vasterline.v1.Site.identity:type_name -> vasterline.v1.Identity
+	15, // 13: vasterline.v1.Site.class_rates_mbps:type_name -> vasterline.v1.Site.ClassRatesMbpsEntry
+	0,  // 14: vasterline.v1.Class.objective:type_name -> vasterline.v1.Class.Objective
+	11, // 15: vasterline.v1.Policy.rules:type_name -> vasterline.v1.Rule
+	1,  // 16: vasterline.v1.ConfigUpdate.deleted:type_name -> vasterline.v1.Object
+	1,  // 17: vasterline.v1.ConfigUpdate.put:type_name -> vasterline.v1.Object
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_objects_proto_init() }
@@ -1209,7 +1316,7 @@ func file_vasterline_v1_objects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_objects_proto_rawDesc), len(file_vasterline_v1_objects_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

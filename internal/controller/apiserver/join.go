@@ -56,8 +56,9 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 		return connect.NewResponse(response), s.admitReplica(ctx, request.Msg, response)
 	}
 	state := s.Machine.State()
-	object := state.FindObject(kind, name)
-	if object.GetIdentity().GetNodeId() != result.NodeId {
+	objectName, nodeIndex, _ := vasterlinev1.ParseNodeName(name)
+	object := state.FindObject(kind, objectName)
+	if object.GetNodeIdentity(nodeIndex).GetNodeId() != result.NodeId {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s %q was revoked after this join", kind, name))
 	}
 	if site := object.GetSite(); site != nil {
@@ -76,7 +77,7 @@ func (s *server) requireJoinedPop(ctx context.Context, siteName string) error {
 		state := s.Machine.State()
 		popNames := state.FindObject(vasterlinev1.KindSite, siteName).GetSite().GetPops()
 		return len(popNames) == 0 || slices.ContainsFunc(popNames, func(name string) bool {
-			return state.FindObject(vasterlinev1.KindPop, name).GetIdentity() != nil
+			return state.FindObject(vasterlinev1.KindPop, name).GetPop().HasJoined()
 		})
 	}
 	if hasJoinedPop() {

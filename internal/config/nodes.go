@@ -1,0 +1,62 @@
+package config
+
+import (
+	"bytes"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+)
+
+// nodeKey names a PoP or site, or with hasIndex one of its nodes.
+type nodeKey struct {
+	objectKey
+	index    uint32
+	hasIndex bool
+}
+
+// parseNodeKey takes "NAME/INDEX" as a node only if the object has several. Any other such name
+// matches no object, as on a replica of 0.1.0.
+func (s *State) parseNodeKey(kind, name string) nodeKey {
+	objectName, index, hasIndex := vasterlinev1.ParseNodeName(name)
+	if object := s.FindObject(kind, objectName); hasIndex && len(object.GetPop().GetMembers()) > 0 && object.FindIdentityField(index) != nil {
+		return nodeKey{newObjectKey(kind, objectName), index, true}
+	}
+	return nodeKey{objectKey: newObjectKey(kind, name)}
+}
+
+// setIdentity enrolls publicKey as one node. An empty publicKey revokes that node, or all nodes if key has no index.
+func (t *transaction) setIdentity(key nodeKey, publicKey []byte) *Error {
+	object, err := t.editObject(key.objectKey)
+	if err != nil {
+		return err
+	}
+	field := object.FindIdentityField(key.index)
+	if field == nil {
+		return newFieldError("identity", "only a PoP or a site has an identity")
+	}
+	if len(publicKey) == 0 {
+		*field = nil
+	} else if err := validatePublicKey("public_key", publicKey); err != nil {
+		return err
+	} else if key.hasIndex = true; !bytes.Equal(publicKey, (*field).GetPublicKey()) {
+		t.next.lastNodeID++
+		*field = &vasterlinev1.Identity{NodeId: t.next.lastNodeID, PublicKey: publicKey}
+	}
+	if !key.hasIndex {
+		for _, member := range object.GetPop().GetMembers() {
+			member.Identity = nil
+		}
+	}
+	t.deleteJoinTokens(key, object)
+	return nil
+}
+
+// deleteJoinTokens deletes the token of one node of object, or those of all if key has no index.
+func (t *transaction) deleteJoinTokens(key nodeKey, object *vasterlinev1.Object) {
+	kind, name := key.getKindAndName()
+	t.next.tokens.Delete(formatJoinTokenName(kind, vasterlinev1.FormatNodeName(name, key.index)))
+	if !key.hasIndex {
+		for _, member := range object.GetPop().GetMembers() {
+			t.deleteJoinTokens(nodeKey{key.objectKey, member.Index, true}, object)
+		}
+	}
+}

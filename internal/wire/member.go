@@ -1,0 +1,34 @@
+package wire
+
+import "math/bits"
+
+// MaxMembers is the number of machines that a PoP can have.
+const MaxMembers = 16
+
+// MemberIndex is less than MaxMembers.
+type MemberIndex uint8
+
+// MemberID names one machine of the backbone.
+type MemberID struct {
+	PoP   PoPID
+	Index MemberIndex
+}
+
+// MemberSet is a bitmap of the members of one PoP.
+type MemberSet uint16
+
+// Add inserts index.
+func (s *MemberSet) Add(index MemberIndex) { *s |= 1 << index }
+
+// Contains reports whether index is in the set.
+func (s MemberSet) Contains(index MemberIndex) bool { return s>>index&1 != 0 }
+
+// Len returns the number of members.
+func (s MemberSet) Len() int { return bits.OnesCount16(uint16(s)) }
+
+// All yields the members in ascending order.
+func (s MemberSet) All(yield func(MemberIndex) bool) {
+	for rest := uint16(s); rest != 0 && yield(MemberIndex(bits.TrailingZeros16(rest))); {
+		rest &= rest - 1
+	}
+}
