@@ -38,7 +38,7 @@ func getKindField(kind string) protoreflect.FieldDescriptor {
 
 func newStructField(key string, fieldType reflect.Type) reflect.StructField {
 	style := ""
-	if fieldType == reflect.TypeFor[[]string]() {
+	if fieldType.ConvertibleTo(reflect.TypeFor[[]string]()) {
 		style = ",flow"
 	}
 	tag := fmt.Sprintf(`json:"%[1]s,omitempty" yaml:"%[1]s,omitempty%s"`, key, style)
@@ -46,6 +46,9 @@ func newStructField(key string, fieldType reflect.Type) reflect.StructField {
 }
 
 func buildType(field protoreflect.FieldDescriptor) reflect.Type {
+	if fieldType := findPolicyFieldType(field); fieldType != nil {
+		return fieldType
+	}
 	if field.IsMap() {
 		return reflect.MapOf(buildType(field.MapKey()), buildType(field.MapValue()))
 	}

@@ -35,27 +35,38 @@ func (c *typeChecker) checkNode(node *yaml.Node, target reflect.Type, keyPath st
 		target = target.Elem()
 	}
 	node = cmp.Or(node.Alias, node)
-	if c.visited[visit{node, target}] || node.ShortTag() == "!!null" || target == reflect.TypeFor[yaml.Node]() {
+	if c.visited[visit{node, target}] || isNull(node) && acceptsNull(target) || target == reflect.TypeFor[yaml.Node]() {
 		return nil
 	}
 	if node.Anchor != "" {
 		c.visited[visit{node, target}] = true
 	}
 	switch kind := target.Kind(); {
+	case isNull(node):
+		return c.document.newError(node, keyPath, "the value is blank or null; give a value, or remove the key")
 	case kind == reflect.Interface, node.Kind == yaml.ScalarNode && target == reflect.TypeFor[string]():
 		return nil
-	case hasUnmarshaler(target):
-	case node.Kind == yaml.MappingNode && (kind == reflect.Struct || kind == reflect.Map):
+	case node.Kind == yaml.MappingNode && (kind == reflect.Struct || kind == reflect.Map) && !hasUnmarshaler(target):
 		return c.checkMapping(node, target, keyPath)
 	case node.Kind == yaml.SequenceNode && kind == reflect.Slice:
-		for index, element := range node.Content {
-			if err := c.checkNode(element, target.Elem(), keyPath+"."+strconv.Itoa(index)); err != nil {
-				return err
-			}
+		if err := c.checkSequence(node, target, keyPath); err != nil || !hasUnmarshaler(target) {
+			return err
 		}
-		return nil
 	}
 	return c.checkValue(node, target, keyPath)
+}
+
+func (c *typeChecker) checkSequence(node *yaml.Node, target reflect.Type, keyPath string) error {
+	for index, element := range node.Content {
+		elementPath := keyPath + "." + strconv.Itoa(index)
+		if isNull(element) { // The library would drop it.
+			return c.document.newError(element, elementPath, "the list item is blank or null; give a value, or remove the item")
+		}
+		if err := c.checkNode(element, target.Elem(), elementPath); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func hasUnmarshaler(target reflect.Type) bool {
@@ -71,10 +82,16 @@ func (c *typeChecker) checkMapping(node *yaml.Node, target reflect.Type, keyPath
 		c.fieldsByType[target] = fields
 	}
 	firstLines := map[string]int{}
+	previous := &yaml.Node{}
 	for pair := range slices.Chunk(node.Content, 2) {
 		key, value := pair[0], pair[1]
 		var valueType reflect.Type
 		switch {
+		case isNull(key):
+			return c.document.newError(key, keyPath, "a key is blank or null; quote it if it is a name")
+		case isNull(value) && key.Line == previous.Line && key.Column == previous.Column+len(previous.Value)+len(","):
+			return c.document.newError(key, keyPath, "the comma in %.80q ends the value; write a number without commas, and a list in brackets",
+				previous.Value+","+key.Value)
 		case key.ShortTag() == "!!merge" && value.Kind == yaml.SequenceNode:
 			valueType = reflect.SliceOf(target)
 		case key.ShortTag() == "!!merge":
@@ -92,7 +109,7 @@ func (c *typeChecker) checkMapping(node *yaml.Node, target reflect.Type, keyPath
 		if line, exists := firstLines[key.Value]; exists {
 			return c.document.newError(key, keyPath, "key %.80q is already set on line %d", key.Value, line)
 		}
-		firstLines[key.Value] = key.Line
+		firstLines[key.Value], previous = key.Line, value
 		if err := c.checkNode(value, valueType, keyPath+"."+key.Value); err != nil {
 			return err
 		}
@@ -120,6 +137,9 @@ func listFields(target reflect.Type) map[string]reflect.Type {
 func (c *typeChecker) checkValue(node *yaml.Node, target reflect.Type, keyPath string) error {
 	value := reflect.New(target)
 	if kind := target.Kind(); node.Kind == yaml.ScalarNode && node.Value != "" && kind >= reflect.Bool && kind <= reflect.Float64 {
+		if leadingZero.MatchString(node.Value) {
+			return c.document.newError(node, keyPath, "%.80q has a leading zero, which can mean octal in YAML; remove the zero", node.Value)
+		}
 		// Templates often quote numbers and booleans.
 		node.Tag, node.Style = "", 0
 	}

@@ -120,13 +120,13 @@ func ParseNodes(fileName string, data []byte) ([]*yaml.Node, error) {
 		var document yaml.Node
 		err := decoder.Decode(&document)
 		if errors.Is(err, io.EOF) {
-			return roots, nil
+			return roots, rejectLocalTags(fileName, text, roots)
 		}
 		if err != nil {
 			line, cause := splitLibraryError(err)
 			return nil, fmt.Errorf("%s: invalid YAML: %s%s", strings.TrimSuffix(fileName+":"+line, ":"), cause, findSyntaxHint(text))
 		}
-		if root := document.Content[0]; root.ShortTag() != "!!null" {
+		if root := document.Content[0]; !isNull(root) {
 			roots = append(roots, root)
 		}
 	}
