@@ -9,13 +9,14 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"vasterline.dev/vasterline/internal/yamlfile"
 )
 
 const (
@@ -60,11 +61,46 @@ func (p printer) printResult(value any, text string) error {
 	if err != nil {
 		return err
 	}
+	escaped := escapeUnprintable(string(encoded))
 	if p.format == formatJSON {
-		return p.printText(string(encoded) + "\n")
+		return p.printText(escaped + "\n")
 	}
 	var generic any
-	return cmp.Or(yaml.Unmarshal(encoded, &generic), p.printText("---\n"), yaml.NewEncoder(p.stdout).Encode(generic))
+	if err := yaml.Unmarshal([]byte(escaped), &generic); err != nil {
+		return err
+	}
+	return cmp.Or(p.printText("---\n"), yaml.NewEncoder(p.stdout).Encode(quoteStrings(generic)))
+}
+
+// escapeUnprintable writes \uXXXX for characters that act on a terminal or that YAML forbids, such
+// as DEL, which JSON leaves as it is. It keeps line feeds and tabs.
+func escapeUnprintable(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character != '\n' && character != '\t' && character <= 0xffff && yamlfile.IsUnprintable(character) {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
+}
+
+// quoteStrings applies yamlfile.QuoteText to the strings of a decoded document, in place.
+func quoteStrings(value any) any {
+	switch value := value.(type) {
+	case string:
+		return yamlfile.QuoteText(value)
+	case []any:
+		for index, element := range value {
+			value[index] = quoteStrings(element)
+		}
+	case map[string]any:
+		for key, element := range value {
+			value[key] = quoteStrings(element)
+		}
+	}
+	return value
 }
 
 func (p printer) printText(text string) error {
@@ -104,7 +140,7 @@ func formatCell(cell any) string {
 	default:
 		text = fmt.Sprint(cell)
 	}
-	if strings.ContainsFunc(text, unicode.IsControl) {
+	if strings.ContainsFunc(text, yamlfile.IsUnprintable) {
 		return strconv.Quote(text)
 	}
 	return cmp.Or(text, "-")

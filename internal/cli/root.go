@@ -31,7 +31,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "vasterline:", err)
+	fmt.Fprintln(stderr, "vasterline:", escapeUnprintable(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
