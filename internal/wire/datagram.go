@@ -6,7 +6,7 @@ import (
 )
 
 // Version is the wire format version, in the high four bits of every datagram.
-const Version = 1
+const Version = 2
 
 // Sizes in bytes.
 const (

@@ -19,7 +19,7 @@ const (
 	datagramHeaderLength, tagLength, routeHeaderLength = 16, 16, 23
 	recordPadding, recordHead, recordRouted            = 0, 1, 4
 	serviceBulk, serviceExpedited                      = 0, 2
-	versionAndDataType                                 = 1<<2 | 3
+	versionAndDataType                                 = 2<<2 | 3
 	udpHeaderLength                                    = 8
 )
 
