@@ -75,7 +75,7 @@ func (p probePriority) getRetryInterval() time.Duration {
 // admitTrain reports whether a train may leave on p now, and charges it if so.
 func (l *Link) admitTrain(now time.Duration, p *path, priority probePriority) bool {
 	// A lossy provider makes all nodes test at once, so those that are short of CPU time test less.
-	rateShare := float64(toleratedLateness) / float64(max(l.monitor.GetLateness(now), toleratedLateness))
+	rateShare := float64(toleratedLateness) / float64(max(l.monitor.GetSchedulingDelay(now), toleratedLateness))
 	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) &&
 		l.monitor.testBudget.spend(now, priority.getTrainCost(), int(rateShare*testProbeRate), int(rateShare*priority.getBurstShare()*testProbeBurst)) > 0
 }

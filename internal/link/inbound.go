@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -12,7 +13,7 @@ const (
 	staleGapAge = 1200 * time.Millisecond
 	// maxCountedGap keeps one short interruption from looking like sustained loss.
 	maxCountedGap = 10
-	// A counter gap that spans falseAlarmDuration is an interruption. Acknowledgements say so for interruptionMemory.
+	// A counter gap that spans health.FalseAlarmDuration is an interruption. Acknowledgements say so for interruptionMemory.
 	interruptionMemory = 4 * BackboneProbeInterval
 )
 
@@ -59,7 +60,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.SendTime.Sub(state.ack.SendTime) > 0 || now-state.lastReceivedAt > maxAckAge {
 		state.ack.SendTime, state.ack.ReceiveTime = header.SendTime, wire.NewTimestamp(reception.ArrivedAt)
 	}
-	if reception.MissingCount > 0 && header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() >= falseAlarmDuration {
+	if reception.MissingCount > 0 && header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() >= health.FalseAlarmDuration {
 		state.resumedAt = now
 	}
 	state.lastReceivedAt, l.lastArrivalAt = now, max(l.lastArrivalAt, reception.ArrivedAt)

@@ -49,19 +49,19 @@ func (t *ackTimer) addSample(lateness time.Duration) {
 
 func (t *ackTimer) getMargin() time.Duration { return t.mean + max(4*t.deviation, urgentMargin) }
 
-// RecordLateness notes how late the node's timers are. Its acknowledgements announce the peak.
-func (m *Monitor) RecordLateness(now, lateness time.Duration) {
+// RecordSchedulingDelay notes how late the node's timers are. Its acknowledgements announce the peak.
+func (m *Monitor) RecordSchedulingDelay(now, lateness time.Duration) {
 	// A longer stall is a pause, which says nothing about the next one.
 	if toleratedLateness < lateness && lateness < time.Second {
 		m.lateness.raise(now, min(lateness, maxLateness))
 	}
 }
 
-// GetLateness returns the recent peak of the node's own lateness.
-func (m *Monitor) GetLateness(now time.Duration) time.Duration { return m.lateness.get(now) }
+// GetSchedulingDelay returns the recent peak of the node's own lateness.
+func (m *Monitor) GetSchedulingDelay(now time.Duration) time.Duration { return m.lateness.get(now) }
 
 func (l *Link) getLateness(now time.Duration) time.Duration {
-	return max(l.peerLateness, l.monitor.GetLateness(now))
+	return max(l.peerLateness, l.monitor.GetSchedulingDelay(now))
 }
 
 // getStallAllowance returns how long a stall of either node may delay a datagram.

@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -61,7 +62,7 @@ type Link struct {
 	pathsByProvider [wire.MaxProviders]*path
 	selection       Selection
 	// peerDamper counts failures of all paths at once, which say nothing about any one path.
-	peerDamper Damper
+	peerDamper health.Health
 	check      check
 	ackTimer   ackTimer
 	// These are from the peer's last wire.Ack.
@@ -169,7 +170,7 @@ func (l *Link) findPath(provider wire.ProviderID) *path {
 // anew, and probes every path. Poll must follow.
 func (l *Link) Reset(now time.Duration) {
 	if l.resetAt != 0 {
-		l.peerDamper.RecordFailure(now - minFlapDuration) // However short, a restart is no false alarm.
+		l.peerDamper.RecordFault(now-health.MinFlapDuration, health.TimedOut) // However short, a restart is no false alarm.
 	}
 	// A restart explains the failure, so only a repeated one is held down.
 	l.peerDamper.RecordRecovery(now, now, 0)
@@ -212,7 +213,7 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 		}
 	}
 	// A lane that loses every datagram shows no counter gap, so large traffic needs probes of its own.
-	if wireBytes > NarrowMTU && l.delivers(sent) {
+	if wireBytes > LimitedMTU && l.delivers(sent) {
 		sent.size.requestProbe(now, true)
 		deadline = min(deadline, sent.size.nextProbeAt)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -72,7 +73,7 @@ type liveness struct {
 	trainLength int
 	// A path that is down is probed until retryUntil, in case the alarm is false.
 	retryUntil, lastProbeAt time.Duration
-	damper                  Damper
+	damper                  health.Health
 }
 
 // expectation is a datagram, or a train of them, that the peer has not acknowledged yet.
@@ -136,9 +137,9 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 		return false
 	}
 	state.isAlive, state.retryUntil = true, 0
-	l.peerDamper.RecordRecovery(now, sentAt, HoldDown)
-	state.damper.RecordRecovery(now, sentAt, HoldDown)
-	if sentAt-state.downAt >= falseAlarmDuration {
+	l.peerDamper.RecordRecovery(now, sentAt, health.HoldDown)
+	state.damper.RecordRecovery(now, sentAt, health.HoldDown)
+	if sentAt-state.downAt >= health.FalseAlarmDuration {
 		return true
 	}
 	l.monitor.falseAlarmCount.Add(1)
@@ -174,7 +175,7 @@ func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
 	if missingCount < requiredCount || missingUntil-max(first.sentAt, l.releasedAt) < maxJitter+Tick/2 {
 		return state.trainLength > 0
 	}
-	l.failPath(now, first.sentAt, judged, minFlapDuration)
+	l.failPath(now, first.sentAt, judged, health.MinFlapDuration)
 	l.monitor.reportFailure(now, first.sentAt, judged.provider, l)
 	return true
 }
@@ -207,7 +208,7 @@ func (l *Link) judgePeer(now time.Duration) time.Duration {
 	switch {
 	case downAt <= l.readAt:
 		for _, failed := range l.paths {
-			l.failPath(now, overdueAt, failed, minFlapDuration)
+			l.failPath(now, overdueAt, failed, health.MinFlapDuration)
 		}
 		return Never
 	case silentAt <= l.readAt:
@@ -224,12 +225,12 @@ func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, retryDurat
 	}
 	state.isAlive, state.suspectedAt, state.downAt, state.retryUntil = false, suspectedAt, now, now+retryDuration
 	state.expectations, state.trainLength = state.expectations[:0], 0
-	state.damper.RecordFailure(now)
+	state.damper.RecordFault(now, health.TimedOut)
 	l.monitor.alarmCount.Add(1)
 	if l.hasAlivePath() {
 		return
 	}
-	l.peerDamper.RecordFailure(now)
+	l.peerDamper.RecordFault(now, health.TimedOut)
 	for _, other := range l.paths {
 		if now-other.liveness.downAt < 2*time.Second {
 			other.liveness.damper.CancelFailure()
@@ -243,7 +244,7 @@ func (l *Link) hasAlivePath() bool {
 
 // detectBurst notes whether p has lost consecutive datagrams, in either direction.
 func (l *Link) detectBurst(now time.Duration, p *path, samples lossSamples) {
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.rankPath(now, p) == Healthy {
+	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.rankPath(now, p) == health.Healthy {
 		l.getBurstTime().store(now)
 	}
 }
@@ -257,7 +258,7 @@ func (p *path) getConfirmationTime() time.Duration {
 	if p.isSilent() {
 		return p.liveness.downAt // The silence has already confirmed it.
 	}
-	return p.liveness.downAt + p.delay.roundTrip + falseAlarmDuration
+	return p.liveness.downAt + p.delay.roundTrip + health.FalseAlarmDuration
 }
 
 // isSilent reports whether nothing has arrived since checkSilence last asked for a probe.

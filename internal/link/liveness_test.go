@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -62,12 +63,12 @@ func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
 		silent, now := newSilentLink(), lastDeliveryAt+60*time.Millisecond
 		silent.peerLateness, silent.heartbeat = lateness, PortHeartbeat
 		for ; silent.hasAlivePath() && now < lastDeliveryAt+2*time.Second; now += Tick {
-			if silent.Poll(now, now-backlog, &Actions{}); timeouts.silent == 0 && silent.selection.IsSilent() {
+			if silent.Poll(now, now-backlog, &Actions{}); timeouts.silent == 0 && silent.selection.IsUnresponsive() {
 				timeouts.silent = now - lastDeliveryAt
 			}
 			timeouts.down = now - lastDeliveryAt
 		}
-		assert.False(t, silent.selection.IsSilent())
+		assert.False(t, silent.selection.IsUnresponsive())
 		return timeouts
 	}
 	base := measureTimeouts(0, 0)
@@ -80,9 +81,9 @@ func TestEdgeAvoidsAPortWhoseOutageFellBetweenItsProbes(t *testing.T) {
 	var popMonitor Monitor
 	popLink, edgeLink := New(&popMonitor, 0), newSilentLink()
 	popLink.SetProviders(bothProviders, 0)
-	popMonitor.ports[1].releaseAt.store(lastDeliveryAt + HoldDown)
-	for index, expected := range []Quality{Avoided, Healthy} {
-		now, encoded := lastDeliveryAt+time.Duration(index)*HoldDown, make([]byte, wire.AckSize)
+	popMonitor.ports[1].releaseAt.store(lastDeliveryAt + health.HoldDown)
+	for index, expected := range []health.State{health.Avoided, health.Healthy} {
+		now, encoded := lastDeliveryAt+time.Duration(index)*health.HoldDown, make([]byte, wire.AckSize)
 		popLink.BuildAck(now, 1).Encode(encoded)
 		var acks [wire.MaxProviders]wire.Ack
 		acks[1], _ = wire.ParseAck(encoded)

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriori
 // isTestAllowed keeps the thousands of access links of a lossy provider from all testing it. They
 // change provider on a suspicion, and test only when several lose and the PoP is in question.
 func (l *Link) isTestAllowed(now time.Duration) bool {
-	if l.profile.Backbone || l.selection.Quality() == Lossy {
+	if l.profile.Backbone || l.selection.State() == health.Lossy {
 		return true
 	}
 	failingCount := 0

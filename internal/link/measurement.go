@@ -3,14 +3,15 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Measurement describes one outbound path to the controller and to operators.
 type Measurement struct {
 	Provider wire.ProviderID
-	// Quality is Down only once the failure cannot be a false alarm, so that one causes no epoch.
-	Quality Quality
+	// State is health.Down only once the failure cannot be a false alarm, so that one causes no epoch.
+	Quality health.State
 	// IsSuspect means that the peer has fallen silent on the path, and no probe has been answered since.
 	IsSuspect bool
 	// RawDelay is the base delay, the offset between the two clocks included.
@@ -41,7 +42,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		}
 		measurements = append(measurements, Measurement{
 			Provider:        current.provider,
-			Quality:         l.getConfirmedQuality(now, current),
+			Quality:         l.getConfirmedState(now, current),
 			IsSuspect:       current.isSuspect(),
 			RawDelay:        current.delay.getConfirmedBase(),
 			DelayExcess:     current.delay.getExcessBound(),
@@ -61,7 +62,7 @@ func (p *path) isStillHeard(now time.Duration) bool {
 	return p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
 }
 
-func (l *Link) getConfirmedQuality(now time.Duration, p *path) Quality {
+func (l *Link) getConfirmedState(now time.Duration, p *path) health.State {
 	if !p.liveness.isAlive && now < p.getConfirmationTime() && !l.isPortDown(p) && l.hasAlivePath() {
 		return l.rankWorkingPath(now, p)
 	}

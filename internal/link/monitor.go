@@ -5,12 +5,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Monitor holds what all links of one node have in common: its ports, its own lateness and its
 // probe budget. It is safe for concurrent use, and the zero value is ready.
 type Monitor struct {
+	// Scheduler admits the control datagrams of all links.
+	Scheduler scheduler.Scheduler
+
 	ports           [wire.MaxProviders]port
 	portVersion     atomic.Uint64
 	lateness        peak
@@ -41,7 +46,7 @@ type port struct {
 	backbone, access portSweeps
 
 	// These are guarded by Monitor.mutex.
-	damper     Damper
+	damper     health.Health
 	failedLink *Link
 	failedBy   time.Duration
 }
@@ -68,7 +73,7 @@ func (m *Monitor) reportOverdue(now time.Duration, provider wire.ProviderID, rep
 	defer m.mutex.Unlock()
 	suspect := &m.ports[provider]
 	if suspect.failedBy > suspect.confirmedAt.load() && suspect.failedLink != reporter && !suspect.isDown.Swap(true) {
-		suspect.damper.RecordFailure(now)
+		suspect.damper.RecordFault(now, health.TimedOut)
 		m.portVersion.Add(1)
 	}
 }
@@ -81,7 +86,7 @@ func (m *Monitor) confirmPort(now, sentAt time.Duration, provider wire.ProviderI
 	confirmed := &m.ports[provider]
 	confirmed.confirmedAt.store(max(sentAt, confirmed.confirmedAt.load()))
 	if confirmed.isDown.Load() && sentAt > confirmed.failedBy {
-		if confirmed.damper.RecordRecovery(now, sentAt, HoldDown) {
+		if confirmed.damper.RecordRecovery(now, sentAt, health.HoldDown) {
 			confirmed.recoveredAt.store(sentAt)
 			confirmed.releaseAt.store(confirmed.damper.ReleaseTime())
 		}

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -50,8 +51,8 @@ type Actions struct {
 	// Relayed is due through other PoPs, because no direct path delivers.
 	Relayed   Probe
 	Selection Selection
-	// Qualities holds Measurement.Quality by provider.
-	Qualities  [wire.MaxProviders]Quality
+	// States holds Measurement.State by provider.
+	States     [wire.MaxProviders]health.State
 	NextPollAt time.Duration
 	// isAnswering means that a probe answers wire.AckImmediate.
 	isAnswering bool
@@ -87,7 +88,7 @@ func (l *Link) Poll(now, readAt time.Duration, actions *Actions) {
 	actions.Selection = l.selection
 	isLate := l.getLateness(now) >= maxTestLateness
 	for _, current := range l.paths {
-		actions.Qualities[current.provider] = l.getConfirmedQuality(now, current)
+		actions.States[current.provider] = l.getConfirmedState(now, current)
 		l.planScheduledProbe(now, current, actions)
 		l.planHeartbeat(now, current, actions)
 		l.planSizeProbe(now, current, actions)
@@ -172,7 +173,7 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	// peer tells a one-way failure. The relayed datagram also confirms a relayed handshake.
 	if current.inbound.isHeard(now) {
 		l.divertAck(now, current, actions)
-	} else if current == l.paths[0] && l.selection.Quality() == Down {
+	} else if current == l.paths[0] && l.selection.State() == health.Down {
 		actions.Relayed.DatagramCount = 1
 	}
 }
@@ -264,12 +265,12 @@ func (l *Link) planAck(now time.Duration, current *path, actions *Actions) {
 // carriesAcks reports whether acknowledgements need no other path than p. Those lost on a lossy
 // path would take the clean reverse path down.
 func (l *Link) carriesAcks(p *path) bool {
-	return l.delivers(p) && (!l.isLossy(p) || l.selection.Quality() <= Lossy)
+	return l.delivers(p) && (!l.isLossy(p) || l.selection.State() <= health.Lossy)
 }
 
 // divertAck sends the acknowledgement of an inbound path on another provider, or through other PoPs.
 func (l *Link) divertAck(now time.Duration, acked *path, actions *Actions) {
-	if alternative := l.findAlternative(acked); l.rankPath(now, alternative) > Down {
+	if alternative := l.findAlternative(acked); l.rankPath(now, alternative) > health.Down {
 		actions.addProbe(alternative.provider, wire.AckNone).Acks.Add(acked.provider)
 	} else if l.profile.Backbone && !acked.liveness.isAlive {
 		actions.Relayed.DatagramCount = 1

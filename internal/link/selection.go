@@ -4,33 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// Quality grades a path, or a link by its best path. Greater is better.
-type Quality uint8
-
-// Qualities. Anything short of Healthy is avoided, but used when nothing better is left, so a
-// false alarm drops no packet.
-const (
-	Down Quality = iota
-	// Suspect has not timed out itself, but a port at either end has.
-	Suspect
-	Lossy
-	// Narrow drops full-size datagrams. Senders split records into smaller ones there.
-	Narrow
-	// Recovering is in hold-down.
-	Recovering
-	// Avoided works, but is drained or overloaded, has just become slower, or may be lossy or narrow.
-	Avoided
-	Healthy
-)
-
-func (q Quality) String() string {
-	return [...]string{"down", "suspect", "lossy", "narrow", "recovering", "avoided", "healthy"}[q]
-}
-
-// reselectionGain is how much faster a path must be to replace one of the same quality.
+// reselectionGain is how much faster a path must be to replace one of the same state.
 const reselectionGain = 5 * time.Millisecond
 
 // Selection is a link's choice of providers. It fits one atomic word, so forwarding takes no lock.
@@ -47,8 +25,8 @@ const (
 	selectionPeerHoldDown = 1 << 31
 )
 
-// Quality returns the quality of the link's best path.
-func (s Selection) Quality() Quality { return Quality(s >> selectionQualityShift & 15) }
+// State returns the state of the link's best path.
+func (s Selection) State() health.State { return health.State(s >> selectionQualityShift & 15) }
 
 // IsPeerRecovering reports whether the hold-down after a failure of all paths is running. That of a
 // single path is no reason to avoid the peer.
@@ -57,11 +35,11 @@ func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0
 // IsInDoubt reports whether an acknowledgement is overdue on the best path, and another path works.
 func (s Selection) IsInDoubt() bool { return s&selectionInDoubt != 0 }
 
-// IsSilent reports whether the peer has stopped acknowledging expedited traffic or heartbeats, and is not
+// IsUnresponsive reports whether the peer has stopped acknowledging expedited traffic or heartbeats, and is not
 // yet known to be down.
-func (s Selection) IsSilent() bool { return s&selectionSilent != 0 }
+func (s Selection) IsUnresponsive() bool { return s&selectionSilent != 0 }
 
-// SelectProvider returns preferred, unless another path has a better quality. Otherwise it returns
+// SelectProvider returns preferred, unless another path has a better state. Otherwise it returns
 // the best provider for copy 0 of a packet, and another one for copy 1.
 func (s Selection) SelectProvider(preferred wire.ProviderID, copyNumber uint8) wire.ProviderID {
 	if ProviderSet(s).Contains(preferred) {
@@ -78,8 +56,8 @@ func (s Selection) IsHeldDown(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionHeldShift).Contains(provider)
 }
 
-// IsNarrow reports whether the path on provider may drop full-size datagrams.
-func (s Selection) IsNarrow(provider wire.ProviderID) bool {
+// IsMTULimited reports whether the path on provider may drop full-size datagrams.
+func (s Selection) IsMTULimited(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionNarrowShift).Contains(provider)
 }
 
@@ -103,29 +81,29 @@ func (l *Link) getReleaseTime(p *path) time.Duration {
 	return max(p.liveness.damper.ReleaseTime(), l.peerDamper.ReleaseTime(), l.monitor.ports[p.provider].releaseAt.load())
 }
 
-func (l *Link) rankPath(now time.Duration, p *path) Quality {
+func (l *Link) rankPath(now time.Duration, p *path) health.State {
 	switch {
 	case !p.liveness.isAlive:
-		return Down
+		return health.Down
 	case l.isPortDown(p):
-		return Suspect
+		return health.Suspect
 	}
 	return l.rankWorkingPath(now, p)
 }
 
-func (l *Link) rankWorkingPath(now time.Duration, p *path) Quality {
+func (l *Link) rankWorkingPath(now time.Duration, p *path) health.State {
 	switch {
 	case l.isLossy(p):
-		return Lossy
+		return health.Lossy
 	case p.size.isNarrow():
-		return Narrow
+		return health.MTULimited
 	case now < l.getReleaseTime(p):
-		return Recovering
+		return health.Recovering
 	case p.isDrained || p.liveness.isPeerPortHeldDown || now < max(p.delay.stepEnd, p.overloadedUntil) || now < p.loss.avoidUntil,
 		(p.size.mayBeNarrow() || p.isSuspect()) && !p.carriesExpedited(now):
-		return Avoided
+		return health.Avoided
 	}
-	return Healthy
+	return health.Healthy
 }
 
 // updateSelection chooses the providers, and returns when time alone next changes the choice.
@@ -141,13 +119,13 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	first := l.findBestPath(now, incumbent, nil)
 	second := l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), first)
-	quality, next := l.rankPath(now, first), Never
+	state, next := l.rankPath(now, first), Never
 	var acceptable, narrow, held ProviderSet
 	for _, current := range l.paths {
 		switch l.rankPath(now, current) {
-		case quality:
+		case state:
 			acceptable.Add(current.provider)
-		case Recovering:
+		case health.Recovering:
 			held.Add(current.provider)
 		}
 		if current.size.mayBeNarrow() {
@@ -161,7 +139,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	l.selection = Selection(acceptable) | Selection(narrow)<<selectionNarrowShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
-		Selection(quality)<<selectionQualityShift | Selection(held)<<selectionHeldShift
+		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift
 	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
 		l.selection |= selectionInDoubt
 	}
@@ -192,9 +170,9 @@ func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, exclud
 		if best.provider == incumbent {
 			requiredGain = reselectionGain
 		}
-		quality, bestQuality := l.rankPath(now, candidate), l.rankPath(now, best)
-		if quality > bestQuality ||
-			quality == bestQuality && quality != Down && best.delay.getBase().Sub(candidate.delay.getBase()) > requiredGain {
+		state, bestState := l.rankPath(now, candidate), l.rankPath(now, best)
+		if state > bestState ||
+			state == bestState && state != health.Down && best.delay.getBase().Sub(candidate.delay.getBase()) > requiredGain {
 			best = candidate
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// NarrowMTU is the MTU that senders assume for a narrow path.
-const NarrowMTU = 1000
+// LimitedMTU is the MTU that senders assume for a narrow path.
+const LimitedMTU = 1000
 
 const (
 	fullSizeAgeUnit = 16 * time.Millisecond

@@ -18,7 +18,7 @@ func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	n.Drops.Collect(metrics)
-	metrics <- prometheus.MustNewConstMetric(latenessMetric, prometheus.GaugeValue, n.Monitor.GetLateness(n.Now()).Seconds())
+	metrics <- prometheus.MustNewConstMetric(latenessMetric, prometheus.GaugeValue, n.Monitor.GetSchedulingDelay(n.Now()).Seconds())
 	alarmCount, falseAlarmCount := n.Monitor.CountAlarms()
 	metrics <- prometheus.MustNewConstMetric(alarmsMetric, prometheus.CounterValue, float64(alarmCount))
 	metrics <- prometheus.MustNewConstMetric(falseAlarmsMetric, prometheus.CounterValue, float64(falseAlarmCount))

@@ -29,7 +29,7 @@ type pollResult struct {
 
 func (w *Worker) pollDuePeers() {
 	node := w.node
-	node.Monitor.RecordLateness(w.now, w.now-time.Duration(w.timers.wakeAt.Load()))
+	node.Monitor.RecordSchedulingDelay(w.now, w.now-time.Duration(w.timers.wakeAt.Load()))
 	w.duePeers = w.timers.appendDuePeers(w.duePeers, w.now)
 	for w.index == 0 && len(node.handshaker.relayed) > 0 {
 		message := <-node.handshaker.relayed
@@ -99,9 +99,9 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 	actions := &w.actions
 	peer.link.Poll(w.now, w.readAt, actions)
 	previous := link.Selection(peer.selection.Swap(uint64(actions.Selection)))
-	result.hasChanged = previous.Quality() != actions.Selection.Quality() || peer.qualities != actions.Qualities ||
+	result.hasChanged = previous.Quality() != actions.Selection.Quality() || peer.qualities != actions.States ||
 		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering() || previous.IsSilent() != actions.Selection.IsSilent()
-	peer.qualities = actions.Qualities
+	peer.qualities = actions.States
 
 	acked := actions.Relayed.Acks
 	for _, probe := range actions.Probes {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Two datagrams of narrowDatagramSize hold the largest record.
-	narrowDatagramSize = link.NarrowMTU - wire.IPv6Overhead
+	narrowDatagramSize = link.LimitedMTU - wire.IPv6Overhead
 	// splitGap is what lies between the two parts of a split record.
 	splitGap = wire.TagSize + wire.HeaderSize + wire.RecordHeaderSize
 )
@@ -58,7 +58,7 @@ func getFullSize(hop Hop) int { return wire.UnderlayMTU - hop.Peer.getOverhead(h
 
 func (t *train) reset(hop Hop) {
 	*t = train{hop: hop, pool: t.pool, buffer: t.buffer[:0], unsealed: t.unsealed[:0], datagramSize: getFullSize(hop), datagramCount: 1}
-	if hop.Peer.Selection().IsNarrow(hop.Provider) {
+	if hop.Peer.Selection().IsMTULimited(hop.Provider) {
 		t.datagramSize = narrowDatagramSize
 	}
 	t.extend(wire.HeaderSize)

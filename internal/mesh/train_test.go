@@ -104,7 +104,7 @@ func FuzzRecordsSurviveSplitting(f *testing.F) {
 		source := rand.NewChaCha8([32]byte{byte(seed)})
 		random := rand.New(rand.NewPCG(seed, 0))
 		sender, receiver := connectRecordingNodes(t, map[bool]string{false: "192.0.2.1:1", true: "[2001:db8::1]:1"}[isIPv6])
-		for bit := uint64(1); isNarrow && !sender.peer.Selection().IsNarrow(0); bit <<= 1 {
+		for bit := uint64(1); isNarrow && !sender.peer.Selection().IsMTULimited(0); bit <<= 1 {
 			sender.peer.selection.Store(bit)
 		}
 		expected := make([][]byte, 1+random.IntN(400))

@@ -19,7 +19,7 @@ type TraceReply struct {
 type TracedPath struct {
 	// Provider is AnyProvider if there is no path.
 	Provider ProviderID
-	// Quality is a link.Quality.
+	// Quality is a health.State.
 	Quality uint8
 	// RoundTripMicros is 0 unless the path leads to an edge.
 	RoundTripMicros uint32

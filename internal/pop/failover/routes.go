@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -32,7 +33,7 @@ type RouteTarget struct {
 	// epoch is the last one that needed the route.
 	epoch     wire.Epoch
 	failedHop hop
-	damper    link.Damper
+	damper    health.Health
 }
 
 func (r *RouteTarget) containsPoP(pop wire.PoPID) bool {
@@ -103,7 +104,7 @@ func (t *Tracker) failRoute(now time.Duration, r *RouteTarget, failedHop hop) {
 		r.failedHop = failedHop
 		r.damper.ForgetFlaps()
 	}
-	r.damper.RecordFailure(now)
+	r.damper.RecordFault(now, health.TimedOut)
 	t.lowerRoute(now, r, Failed)
 }
 
