@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+)
+
+// Types of the messages that spread the configuration.
+const (
+	MessageConfigRequest MessageType = iota + 64
+	MessageConfigChunk
+)
+
+// ConfigVersion identifies a revision of the configuration. The zero value precedes all.
+type ConfigVersion struct {
+	Generation uint8
+	Revision   uint64
+}
+
+// NewConfigVersion returns the version of a protobuf message, which may be nil.
+func NewConfigVersion(message interface {
+	GetGeneration() uint32
+	GetRevision() uint64
+},
+) ConfigVersion {
+	return ConfigVersion{uint8(message.GetGeneration()), message.GetRevision()}
+}
+
+// IsAfter orders versions by generation and then revision.
+func (v ConfigVersion) IsAfter(other ConfigVersion) bool {
+	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Revision, other.Revision)) > 0
+}
+
+func (v ConfigVersion) String() string {
+	return fmt.Sprintf("revision %d of generation %d", v.Revision, v.Generation)
+}
+
+const configStatusSize = 13
+
+// ConfigStatus starts a RecordStatus between PoPs. It is the sender's unsigned claim.
+type ConfigStatus struct {
+	Version ConfigVersion
+	// Digest is the start of the signed digest, or 0 if the sender has no signature to pass on.
+	Digest uint32
+}
+
+// Append appends the encoded status to buffer.
+func (s ConfigStatus) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, s.Version.Generation), s.Version.Revision)
+	return binary.BigEndian.AppendUint32(buffer, s.Digest)
+}
+
+// ParseBackboneStatus decodes the value of a RecordStatus between PoPs.
+func ParseBackboneStatus(value []byte) (config ConfigStatus, reachable PoPSet, ok bool) {
+	if len(value) < configStatusSize {
+		return ConfigStatus{}, nil, false
+	}
+	version := ConfigVersion{value[0], binary.BigEndian.Uint64(value[1:])}
+	return ConfigStatus{version, binary.BigEndian.Uint32(value[9:])}, value[configStatusSize:], true
+}
+
+// ChunkRequest asks for consecutive chunks of a document.
+type ChunkRequest struct {
+	// Document is 0 until the first chunk has named it.
+	Document   uint64
+	FirstIndex uint32
+	Count      uint8
+	// IsRetry is set when an earlier request for these chunks timed out.
+	IsRetry bool
+}
+
+// ChunkHeader precedes one chunk of a document.
+type ChunkHeader struct {
+	// Document is a hash of the content, and Size its length in bytes.
+	Document uint64
+	Size     uint32
+	Index    uint32
+}
+
+// ConfigRequest asks a PoP for part of the update from Base to its newest configuration. The zero
+// Base asks for a snapshot.
+type ConfigRequest struct {
+	PullID uint32
+	Base   ConfigVersion
+	ChunkRequest
+}
+
+// ConfigChunk precedes part of the answer to the ConfigRequest with the same PullID.
+type ConfigChunk struct {
+	PullID uint32
+	ChunkHeader
+}
+
+// Type implements Message.
+func (ConfigRequest) Type() MessageType { return MessageConfigRequest }
+
+// Type implements Message.
+func (ConfigChunk) Type() MessageType { return MessageConfigChunk }
