@@ -6,10 +6,9 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// version names the release and its packages.
-const version = "0.2.0"
+	"vasterline.dev/vasterline/internal/feature"
+)
 
 // formatVersion adds the commit, if the binary was built in a clone, and the toolchain.
 func formatVersion() string {
@@ -24,7 +23,7 @@ func formatVersion() string {
 			}
 		}
 	}
-	return fmt.Sprintf("%s (%s%s, %s/%s)", version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (%s%s, %s/%s)", feature.Version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

@@ -13,10 +13,8 @@ import (
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
 )
-
-// formatVersion is the version of commands and snapshots, and of the rules that apply them.
-const formatVersion = 1
 
 // Machine holds the newest State. One goroutine calls Apply and Restore; any may call the rest.
 type Machine struct {
@@ -73,11 +71,14 @@ func EncodeCommand(command *statev1.Command) ([]byte, error) {
 	if err := validateCommandSize(command); err != nil {
 		return nil, err
 	}
+	if err := feature.CheckKnown(command); err != nil {
+		return nil, newError(connect.CodeInvalidArgument, "%v", err)
+	}
 	request, err := proto.MarshalOptions{Deterministic: true}.Marshal(&statev1.Command{Request: command.Request})
 	if err != nil {
 		return nil, err
 	}
-	command.FormatVersion, command.RequestDigest = formatVersion, xxhash.Sum64(request)
+	command.FormatVersion, command.RequestDigest = selectFormat(len(feature.ListUsed(command)) > 0), xxhash.Sum64(request)
 	return proto.Marshal(command)
 }
 
@@ -99,7 +100,7 @@ func (m *Machine) FindResult(command *statev1.Command) *statev1.Result {
 }
 
 // Apply runs a log entry and returns its *statev1.Result. It panics on an entry that this build
-// cannot read, because skipping it would make the replica diverge from the others.
+// does not fully understand, because skipping it would make the replica diverge from the others.
 func (m *Machine) Apply(entry []byte) any {
 	command := &statev1.Command{}
 	if err := decodeVersioned("command", entry, command); err != nil {
@@ -164,6 +165,10 @@ func (s *State) Preview(command *statev1.Command) (*vasterlinev1.ApplyResponse, 
 // of its token.
 func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	t.now = time.Unix(0, command.UnixTimeNs)
+	if inventory := command.GetInventory(); inventory != nil {
+		t.next.setInventory(inventory)
+		return nil
+	}
 	if t.actor, err = t.base.authenticateToken(command.Token, t.now); err != nil {
 		return err
 	}

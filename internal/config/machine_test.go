@@ -170,10 +170,10 @@ func TestPreviewChangesNothing(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsNotApplied(t *testing.T) {
-	newer, err := proto.Marshal(&statev1.Command{FormatVersion: formatVersion + 1})
+	newer, err := proto.Marshal(&statev1.Command{FormatVersion: strictFormat + 1})
 	require.NoError(t, err)
 	assert.Panics(t, func() { NewMachine().Apply(newer) })
-	assert.ErrorContains(t, NewMachine().Restore(0, newer), "snapshot has format version 2")
+	assert.ErrorContains(t, NewMachine().Restore(0, newer), "snapshot has format version 3")
 }
 
 // FuzzApply checks that no request crashes a replica, and that PoPs can compile every accepted one.

@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +9,7 @@ import (
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 // NewInitialState returns the state of a new cluster.
 func NewInitialState() (*State, error) {
 	latency, bandwidth := vasterlinev1.Class_LATENCY, vasterlinev1.Class_BANDWIDTH
-	t := newTransaction(&State{lastNodeID: FirstReplicaNodeID})
+	t := newTransaction(&State{lastNodeID: FirstReplicaNodeID, inventory: &statev1.Inventory{RulesVersion: feature.RulesVersion}})
 	t.actor = &vasterlinev1.Token{Role: vasterlinev1.Token_ADMIN}
 	operations := []*vasterlinev1.Operation{
 		vasterlinev1.NewPut(&vasterlinev1.Class{Name: "voice", Objective: latency, Priority: 6}),
@@ -57,7 +57,8 @@ func (s *State) AddAdminToken(name string, now time.Time) (*State, *vasterlinev1
 // Marshal encodes a snapshot. Equal states have equal snapshots.
 func (s *State) Marshal() ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(&statev1.Snapshot{
-		FormatVersion: formatVersion,
+		FormatVersion: selectFormat(s.inventory != nil),
+		Inventory:     s.inventory,
 		Revision:      s.revision,
 		LastTenantId:  s.lastTenantID,
 		LastSiteId:    s.lastSiteID,
@@ -81,6 +82,7 @@ func UnmarshalState(data []byte) (*State, error) {
 		lastTenantID: snapshot.LastTenantId,
 		lastSiteID:   snapshot.LastSiteId,
 		lastNodeID:   snapshot.LastNodeId,
+		inventory:    snapshot.Inventory,
 	}
 	for _, object := range snapshot.Objects {
 		key := newObjectKey(object.GetKindAndName())
@@ -117,19 +119,5 @@ func (m *Machine) Restore(generation uint8, snapshot []byte) error {
 	defer m.mutex.Unlock()
 	m.results = results
 	m.publishState(state)
-	return nil
-}
-
-func decodeVersioned(description string, data []byte, message interface {
-	proto.Message
-	GetFormatVersion() uint32
-},
-) error {
-	if err := proto.Unmarshal(data, message); err != nil {
-		return fmt.Errorf("decode %s: %w", description, err)
-	}
-	if version := message.GetFormatVersion(); version != formatVersion {
-		return fmt.Errorf("%s has format version %d; this build reads version %d", description, version, formatVersion)
-	}
 	return nil
 }

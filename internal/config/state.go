@@ -24,6 +24,7 @@ type State struct {
 	lastTenantID uint32
 	lastSiteID   uint32
 	lastNodeID   uint64
+	inventory    *statev1.Inventory
 
 	objects btree.Map[objectKey, *vasterlinev1.Object]
 	tokens  btree.Map[string, *vasterlinev1.Token]

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,12 +85,12 @@ func (t *transaction) finalizeState() *Error {
 		t.auditChanges = append(t.auditChanges, describeChange(before, after))
 	}
 	summary.Revision, t.result.Summary = t.next.revision, summary
-	for _, key := range changedKeys {
+	for index, key := range changedKeys {
 		kind, name := key.getKindAndName()
 		if t.next.CountObjects(kind) > maxObjectCounts[kind] {
 			return newCountError(kind, maxObjectCounts[kind])
 		}
-		if err := t.next.checkConstraints(key); err != nil {
+		if err := cmp.Or(t.next.checkConstraints(key), t.next.checkPoPFeatures(t.changes[index])); err != nil {
 			return err.withObject(kind, name)
 		}
 	}

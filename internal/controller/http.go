@@ -33,6 +33,7 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 		Machine:        r.machine,
 		Authority:      r.options.Credentials.Authority(),
 		NetworkHandler: networkHandler,
+		ListSoftware:   r.listSoftware,
 		DialLeader: func(ctx context.Context, leader store.Member) (net.Conn, error) {
 			return r.endpoint.Dial(ctx, transport.ProtocolAPI, leader.ID, leader.Addresses)
 		},

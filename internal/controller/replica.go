@@ -18,6 +18,7 @@ import (
 	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/controller/publisher"
 	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/transport"
@@ -90,6 +91,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		ID:          r.options.Credentials.Identity().NodeID,
 		Directories: getDirectories(r.options.Config),
 		Machine:     r.machine,
+		Software:    feature.DescribeReplica(),
 		Listener:    r.endpoint.Listen(transport.ProtocolRaft),
 		GetPeerID:   func(connection net.Conn) uint64 { return transport.GetPeer(connection).NodeID },
 		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {
@@ -123,6 +125,10 @@ func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
 	var group errgroup.Group
 	group.Go(func() error {
 		return r.planner.Run(ctx, leadership.Generation, uint32(leadership.Term), r.publisher.Lead(ctx, leadership))
+	})
+	group.Go(func() error {
+		r.maintainInventory(ctx)
+		return nil
 	})
 	for ctx.Err() == nil {
 		select {

@@ -11,6 +11,7 @@ import (
 	"github.com/gaissmai/bart"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -46,6 +47,9 @@ func newBuilder(t *Table) *builder {
 // Apply returns the table after update, in time proportional to the change. It leaves t unchanged,
 // and retains parts of update, which must not be modified afterwards.
 func (t *Table) Apply(update *vasterlinev1.ConfigUpdate) (*Table, error) {
+	if err := feature.CheckKnown(&vasterlinev1.ConfigUpdate{Put: update.GetPut()}); err != nil {
+		return nil, fmt.Errorf("revision %d needs a newer version: %w", update.GetRevision(), err)
+	}
 	if update.GetFull() {
 		t = NewTable()
 	}

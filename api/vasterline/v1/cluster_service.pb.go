@@ -171,7 +171,9 @@ type GetStatusResponse struct {
 	// By kind.
 	ObjectCounts map[string]uint32 `protobuf:"bytes,8,rep,name=object_counts,json=objectCounts,proto3" json:"object_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// leader, follower, electing, no_majority, recovering, disk_stalled, fenced or removed.
-	State         string `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	// The version and features of the replicas and PoPs.
+	Software      []*SoftwareGroup `protobuf:"bytes,10,rep,name=software,proto3" json:"software,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *GetStatusResponse) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetSoftware() []*SoftwareGroup {
+	if x != nil {
+		return x.Software
+	}
+	return nil
 }
 
 type RemoveReplicaRequest struct {
@@ -796,7 +805,7 @@ var File_vasterline_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/v1/cluster_service.proto\x12\rvasterline.v1\x1a\x1evasterline/v1/assignment.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\"\xc9\x01\n" +
+	"#vasterline/v1/cluster_service.proto\x12\rvasterline.v1\x1a\x1evasterline/v1/assignment.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xc9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
@@ -808,7 +817,7 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\a \x01(\bR\n" +
 	"recovering\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\x03\n" +
+	"\x10GetStatusRequest\"\xd2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -821,7 +830,9 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x122\n" +
 	"\breplicas\x18\a \x03(\v2\x16.vasterline.v1.ReplicaR\breplicas\x12W\n" +
 	"\robject_counts\x18\b \x03(\v22.vasterline.v1.GetStatusResponse.ObjectCountsEntryR\fobjectCounts\x12\x14\n" +
-	"\x05state\x18\t \x01(\tR\x05state\x1a?\n" +
+	"\x05state\x18\t \x01(\tR\x05state\x128\n" +
+	"\bsoftware\x18\n" +
+	" \x03(\v2\x1c.vasterline.v1.SoftwareGroupR\bsoftware\x1a?\n" +
 	"\x11ObjectCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"I\n" +
@@ -901,36 +912,38 @@ var file_vasterline_v1_cluster_service_proto_goTypes = []any{
 	(*JoinResponse)(nil),          // 11: vasterline.v1.JoinResponse
 	nil,                           // 12: vasterline.v1.GetStatusResponse.ObjectCountsEntry
 	nil,                           // 13: vasterline.v1.JoinRequest.PopDelaysUsEntry
-	(*Reference)(nil),             // 14: vasterline.v1.Reference
-	(*PopEndpoint)(nil),           // 15: vasterline.v1.PopEndpoint
-	(*Assignment)(nil),            // 16: vasterline.v1.Assignment
-	(*Pop)(nil),                   // 17: vasterline.v1.Pop
+	(*SoftwareGroup)(nil),         // 14: vasterline.v1.SoftwareGroup
+	(*Reference)(nil),             // 15: vasterline.v1.Reference
+	(*PopEndpoint)(nil),           // 16: vasterline.v1.PopEndpoint
+	(*Assignment)(nil),            // 17: vasterline.v1.Assignment
+	(*Pop)(nil),                   // 18: vasterline.v1.Pop
 }
 var file_vasterline_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: vasterline.v1.GetStatusResponse.replicas:type_name -> vasterline.v1.Replica
 	12, // 1: vasterline.v1.GetStatusResponse.object_counts:type_name -> vasterline.v1.GetStatusResponse.ObjectCountsEntry
-	14, // 2: vasterline.v1.JoinToken.subject:type_name -> vasterline.v1.Reference
-	15, // 3: vasterline.v1.ListJoinPopsResponse.pops:type_name -> vasterline.v1.PopEndpoint
-	13, // 4: vasterline.v1.JoinRequest.pop_delays_us:type_name -> vasterline.v1.JoinRequest.PopDelaysUsEntry
-	0,  // 5: vasterline.v1.JoinRequest.replica:type_name -> vasterline.v1.Replica
-	16, // 6: vasterline.v1.JoinResponse.assignment:type_name -> vasterline.v1.Assignment
-	0,  // 7: vasterline.v1.JoinResponse.replicas:type_name -> vasterline.v1.Replica
-	17, // 8: vasterline.v1.JoinResponse.pop:type_name -> vasterline.v1.Pop
-	1,  // 9: vasterline.v1.ClusterService.GetStatus:input_type -> vasterline.v1.GetStatusRequest
-	3,  // 10: vasterline.v1.ClusterService.RemoveReplica:input_type -> vasterline.v1.RemoveReplicaRequest
-	5,  // 11: vasterline.v1.ClusterService.Backup:input_type -> vasterline.v1.BackupRequest
-	8,  // 12: vasterline.v1.JoinService.ListJoinPops:input_type -> vasterline.v1.ListJoinPopsRequest
-	10, // 13: vasterline.v1.JoinService.Join:input_type -> vasterline.v1.JoinRequest
-	2,  // 14: vasterline.v1.ClusterService.GetStatus:output_type -> vasterline.v1.GetStatusResponse
-	4,  // 15: vasterline.v1.ClusterService.RemoveReplica:output_type -> vasterline.v1.RemoveReplicaResponse
-	6,  // 16: vasterline.v1.ClusterService.Backup:output_type -> vasterline.v1.BackupResponse
-	9,  // 17: vasterline.v1.JoinService.ListJoinPops:output_type -> vasterline.v1.ListJoinPopsResponse
-	11, // 18: vasterline.v1.JoinService.Join:output_type -> vasterline.v1.JoinResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 2: vasterline.v1.GetStatusResponse.software:type_name -> vasterline.v1.SoftwareGroup
+	15, // 3: vasterline.v1.JoinToken.subject:type_name -> vasterline.v1.Reference
+	16, // 4: vasterline.v1.ListJoinPopsResponse.pops:type_name -> vasterline.v1.PopEndpoint
+	13, // 5: vasterline.v1.JoinRequest.pop_delays_us:type_name -> vasterline.v1.JoinRequest.PopDelaysUsEntry
+	0,  // 6: vasterline.v1.JoinRequest.replica:type_name -> vasterline.v1.Replica
+	17, // 7: vasterline.v1.JoinResponse.assignment:type_name -> vasterline.v1.Assignment
+	0,  // 8: vasterline.v1.JoinResponse.replicas:type_name -> vasterline.v1.Replica
+	18, // 9: vasterline.v1.JoinResponse.pop:type_name -> vasterline.v1.Pop
+	1,  // 10: vasterline.v1.ClusterService.GetStatus:input_type -> vasterline.v1.GetStatusRequest
+	3,  // 11: vasterline.v1.ClusterService.RemoveReplica:input_type -> vasterline.v1.RemoveReplicaRequest
+	5,  // 12: vasterline.v1.ClusterService.Backup:input_type -> vasterline.v1.BackupRequest
+	8,  // 13: vasterline.v1.JoinService.ListJoinPops:input_type -> vasterline.v1.ListJoinPopsRequest
+	10, // 14: vasterline.v1.JoinService.Join:input_type -> vasterline.v1.JoinRequest
+	2,  // 15: vasterline.v1.ClusterService.GetStatus:output_type -> vasterline.v1.GetStatusResponse
+	4,  // 16: vasterline.v1.ClusterService.RemoveReplica:output_type -> vasterline.v1.RemoveReplicaResponse
+	6,  // 17: vasterline.v1.ClusterService.Backup:output_type -> vasterline.v1.BackupResponse
+	9,  // 18: vasterline.v1.JoinService.ListJoinPops:output_type -> vasterline.v1.ListJoinPopsResponse
+	11, // 19: vasterline.v1.JoinService.Join:output_type -> vasterline.v1.JoinResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_cluster_service_proto_init() }
@@ -941,6 +954,7 @@ func file_vasterline_v1_cluster_service_proto_init() {
 	file_vasterline_v1_assignment_proto_init()
 	file_vasterline_v1_config_service_proto_init()
 	file_vasterline_v1_objects_proto_init()
+	file_vasterline_v1_software_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"vasterline.dev/vasterline/api/client"
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
@@ -35,11 +36,25 @@ func (s *server) GetStatus(ctx context.Context, _ *connect.Request[vasterlinev1.
 		Revision:     state.Revision(),
 		Replicas:     listReplicas(status),
 		ObjectCounts: map[string]uint32{},
+		Software:     groupSoftware(s.ListSoftware()),
 	}
 	for _, kind := range vasterlinev1.Kinds {
 		response.ObjectCounts[kind] = uint32(state.CountObjects(kind))
 	}
 	return connect.NewResponse(response), nil
+}
+
+func groupSoftware(nodes []*vasterlinev1.NodeSoftware) (groups []*vasterlinev1.SoftwareGroup) {
+	for _, node := range nodes {
+		index := slices.IndexFunc(groups, func(group *vasterlinev1.SoftwareGroup) bool {
+			return group.Kind == node.Kind && proto.Equal(group.Software, node.Software)
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, &vasterlinev1.SoftwareGroup{Kind: node.Kind, Software: node.Software})
+		}
+		groups[index].Names = append(groups[index].Names, node.Name)
+	}
+	return groups
 }
 
 func listReplicas(status store.Status) []*vasterlinev1.Replica {

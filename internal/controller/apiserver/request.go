@@ -102,9 +102,23 @@ func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *sta
 		return nil, connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("the request's %d bytes exceed the limit of %d for role %s", len(entry), maxNonAdminRequestBytes, token.Role))
 	}
+	if err := s.checkReplicaFeatures(ctx, command); err != nil {
+		return nil, err
+	}
 	outcome, err := s.Store.Propose(ctx, entry)
 	if err != nil {
 		return nil, err
 	}
 	return config.UnpackResult(command, outcome.(*statev1.Result))
+}
+
+// checkReplicaFeatures refuses a command only from a current state: the local one may precede an upgrade.
+func (s *server) checkReplicaFeatures(ctx context.Context, command *statev1.Command) error {
+	if s.Machine.State().CheckReplicaFeatures(command) == nil {
+		return nil
+	}
+	if err := s.Store.Barrier(ctx); err != nil {
+		return err
+	}
+	return s.Machine.State().CheckReplicaFeatures(command)
 }

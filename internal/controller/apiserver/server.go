@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
 	"vasterline.dev/vasterline/internal/config"
 	"vasterline.dev/vasterline/internal/controller/store"
@@ -30,6 +31,8 @@ type Options struct {
 	Store     *store.Store
 	Machine   *config.Machine
 	Authority *pki.Authority
+	// ListSoftware returns the last report of every replica and PoP.
+	ListSoftware func() []*vasterlinev1.NodeSoftware
 	// NetworkHandler serves NetworkService while this replica leads.
 	NetworkHandler http.Handler
 	// DialLeader connects to the NetworkHandler of another replica, which speaks unencrypted

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/route"
@@ -42,6 +43,8 @@ type session struct {
 	pop    wire.PoPID
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
+	// software is nil until the first message.
+	software atomic.Pointer[vasterlinev1.Software]
 	// subscriber is stored by the receiver. Only the sender uses its fields.
 	subscriber    atomic.Pointer[subscriber]
 	traceCommands chan *controlv1.TraceCommand
@@ -136,6 +139,9 @@ func (s *session) receiveMessages(ctx context.Context) error {
 	for {
 		var message controlv1.PopMessage
 		if err := (protodelim.UnmarshalOptions{MaxSize: maxPoPMessageBytes}).UnmarshalFrom(reader, &message); err != nil {
+			return err
+		}
+		if err := s.handleHello(message.GetHello()); err != nil {
 			return err
 		}
 		if subscription := message.GetSubscription(); subscription != nil {

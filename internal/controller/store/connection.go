@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 )
 
@@ -29,9 +30,14 @@ const (
 
 // hello lets a replica with an empty or old log find the current members.
 type hello struct {
-	BootID     uint64     `json:"boot_id"`
-	Generation uint8      `json:"generation"`
-	Membership membership `json:"membership"`
+	BootID     uint64                 `json:"boot_id"`
+	Generation uint8                  `json:"generation"`
+	Membership membership             `json:"membership"`
+	Software   *vasterlinev1.Software `json:"software,omitempty"`
+}
+
+func (s *Store) storeHello(members membership) {
+	s.hello.Store(&hello{BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software})
 }
 
 // frameHeader accompanies every Raft message, so a recipient learns of its rollback before it acts on one.

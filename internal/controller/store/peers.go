@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 // peer is the event loop's view of another member.
@@ -18,6 +20,7 @@ type peer struct {
 	stopSenders   context.CancelFunc
 
 	bootID      uint64
+	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
 	lastContact time.Time
 	lastResend  time.Time
@@ -56,7 +59,7 @@ func (s *Store) hasMajority(predicate func(*peer) bool) bool {
 // connected to the applied membership, whose votes Raft needs until it has applied the newer one.
 func (s *Store) updatePeers(candidate membership) {
 	if candidate.Index > s.getMembership().Index {
-		s.hello.Store(&hello{BootID: s.bootID, Generation: s.marker.Generation, Membership: candidate})
+		s.storeHello(candidate)
 	}
 	members := map[uint64]Member{}
 	for _, member := range slices.Concat(s.cluster.Membership.Members, s.getMembership().Members) {
@@ -151,7 +154,7 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 		s.restartSenders(p) // Connections to the previous process would fail only after a timeout.
 		s.node.ReportUnreachable(id)
 	}
-	p.bootID = received.BootID
+	p.bootID, p.software = received.BootID, received.Software
 }
 
 func (s *Store) receiveFrame(id uint64, generation uint8, received frame) {

@@ -91,7 +91,7 @@ func (s *Store) checkGeneration(peerID uint64, generation uint8) bool {
 		return false
 	}
 	s.marker, s.nextBatch.isMarkerDirty = newMarker(generation), true
-	s.hello.Store(&hello{BootID: s.bootID, Generation: generation})
+	s.storeHello(membership{})
 	s.updatePeers(membership{})
 	return true
 }

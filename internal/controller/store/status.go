@@ -19,13 +19,13 @@ func (s *Store) publishStatus() {
 	for _, member := range s.getMembership().Members {
 		p := s.peers[member.ID]
 		if member.ID == s.options.ID {
-			p = &peer{lastContact: time.Now(), header: frameHeader{Position: s.position, IsRecovering: s.isRecovering()}}
+			p = &peer{software: s.options.Software, lastContact: time.Now(), header: frameHeader{Position: s.position, IsRecovering: s.isRecovering()}}
 		} else if p == nil {
 			p = &peer{}
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Member: member, IsReachable: p.isReachable(), IsRecovering: p.header.IsRecovering,
-			LastIndex: p.header.Position.LogIndex, LastContact: p.lastContact,
+			LastIndex: p.header.Position.LogIndex, LastContact: p.lastContact, Software: p.software,
 		})
 	}
 	s.status.Store(status)

@@ -107,7 +107,7 @@ func (s *Store) loadState() error {
 	}
 	s.cluster, s.snapshotSize = cluster, len(state)
 	s.appliedTerm, s.appliedIndex = snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex()
-	s.hello.Store(&hello{BootID: s.bootID, Generation: s.marker.Generation, Membership: cluster.Membership})
+	s.storeHello(cluster.Membership)
 	s.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        s.options.ID,
 		Storage:                   s.disk.memory,

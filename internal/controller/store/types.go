@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"time"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 // MaxCommandSize is the size limit of one command, in bytes.
@@ -82,6 +84,8 @@ type Options struct {
 	ID          uint64
 	Directories Directories
 	Machine     StateMachine
+	// Software is reported to the other replicas.
+	Software *vasterlinev1.Software
 	// Listener accepts connections from other replicas. Run closes it.
 	Listener net.Listener
 	// GetPeerID returns the authenticated replica ID of an accepted connection, or 0 to reject it.
@@ -128,5 +132,6 @@ type MemberStatus struct {
 	IsReachable  bool
 	IsRecovering bool
 	LastIndex    uint64
-	LastContact  time.Time // zero if none since this replica started
+	LastContact  time.Time              // zero if none since this replica started
+	Software     *vasterlinev1.Software // nil if the member has reported none
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/transport"
 )
@@ -46,6 +47,8 @@ type session struct {
 	leadership *controlv1.Leadership
 	// downPorts has a bit for each provider that was down in the last report. Only the sender uses it.
 	downPorts uint32
+	// sentWitness is the one in the last hello. Only the sender uses it.
+	sentWitness *controlv1.Witness
 }
 
 func (a *Agent) runSession(ctx context.Context, conn net.Conn, logger *slog.Logger) error {
@@ -60,6 +63,9 @@ func (a *Agent) runSession(ctx context.Context, conn net.Conn, logger *slog.Logg
 }
 
 func (s *session) sendMessages(ctx context.Context) error {
+	if err := transport.WriteMessage(s.conn, s.buildHello(feature.DescribePoP())); err != nil {
+		return err
+	}
 	limiter := rate.NewLimiter(rate.Every(minReportInterval), 2)
 	// reportChanges is nil unless the replica leads.
 	var reportChanges <-chan struct{}
@@ -88,6 +94,8 @@ func (s *session) sendMessages(ctx context.Context) error {
 		message := &controlv1.PopMessage{}
 		if interval = heartbeatInterval; reportChanges != nil {
 			interval, message.Kind = reportInterval, &controlv1.PopMessage_Report{Report: s.buildReport()}
+		} else if s.getWitness() != s.sentWitness {
+			message = s.buildHello(nil)
 		}
 		if err := transport.WriteMessage(s.conn, message); err != nil {
 			return err

@@ -74,7 +74,7 @@ func (x TraceResult_IngressRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TraceResult_IngressRole.Descriptor instead.
 func (TraceResult_IngressRole) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{4, 0}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // PopMessage goes from a PoP to a replica. An empty one is a heartbeat.
@@ -85,6 +85,7 @@ type PopMessage struct {
 	//	*PopMessage_Subscription
 	//	*PopMessage_Report
 	//	*PopMessage_TraceResult
+	//	*PopMessage_Hello
 	Kind          isPopMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,6 +155,15 @@ func (x *PopMessage) GetTraceResult() *TraceResult {
 	return nil
 }
 
+func (x *PopMessage) GetHello() *Hello {
+	if x != nil {
+		if x, ok := x.Kind.(*PopMessage_Hello); ok {
+			return x.Hello
+		}
+	}
+	return nil
+}
+
 type isPopMessage_Kind interface {
 	isPopMessage_Kind()
 }
@@ -170,11 +180,72 @@ type PopMessage_TraceResult struct {
 	TraceResult *TraceResult `protobuf:"bytes,3,opt,name=trace_result,json=traceResult,proto3,oneof"`
 }
 
+type PopMessage_Hello struct {
+	Hello *Hello `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
+}
+
 func (*PopMessage_Subscription) isPopMessage_Kind() {}
 
 func (*PopMessage_Report) isPopMessage_Kind() {}
 
 func (*PopMessage_TraceResult) isPopMessage_Kind() {}
+
+func (*PopMessage_Hello) isPopMessage_Kind() {}
+
+// Hello is a PoP's first message to every replica. It is repeated when the witness changes.
+type Hello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in the first.
+	Software *v1.Software `protobuf:"bytes,1,opt,name=software,proto3" json:"software,omitempty"`
+	// The newest that the PoP has received.
+	Witness       *Witness `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hello) Reset() {
+	*x = Hello{}
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hello) ProtoMessage() {}
+
+func (x *Hello) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
+func (*Hello) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Hello) GetSoftware() *v1.Software {
+	if x != nil {
+		return x.Software
+	}
+	return nil
+}
+
+func (x *Hello) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
 
 // Subscription answers a Leadership with the state that the leader's updates start from.
 type Subscription struct {
@@ -193,7 +264,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +276,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +289,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Subscription) GetTerm() uint64 {
@@ -274,7 +345,7 @@ type ControllerMessage struct {
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +357,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +370,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ControllerMessage) GetLeadership() *Leadership {
@@ -375,7 +446,7 @@ type TraceCommand struct {
 
 func (x *TraceCommand) Reset() {
 	*x = TraceCommand{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +458,7 @@ func (x *TraceCommand) String() string {
 func (*TraceCommand) ProtoMessage() {}
 
 func (x *TraceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +471,7 @@ func (x *TraceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceCommand.ProtoReflect.Descriptor instead.
 func (*TraceCommand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TraceCommand) GetId() uint64 {
@@ -431,7 +502,7 @@ type TraceResult struct {
 
 func (x *TraceResult) Reset() {
 	*x = TraceResult{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +514,7 @@ func (x *TraceResult) String() string {
 func (*TraceResult) ProtoMessage() {}
 
 func (x *TraceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +527,7 @@ func (x *TraceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResult.ProtoReflect.Descriptor instead.
 func (*TraceResult) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraceResult) GetId() uint64 {
@@ -498,7 +569,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +581,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +594,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leadership) GetGeneration() uint32 {
@@ -550,7 +621,7 @@ type ConfigVersion struct {
 
 func (x *ConfigVersion) Reset() {
 	*x = ConfigVersion{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *ConfigVersion) String() string {
 func (*ConfigVersion) ProtoMessage() {}
 
 func (x *ConfigVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *ConfigVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigVersion.ProtoReflect.Descriptor instead.
 func (*ConfigVersion) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigVersion) GetGeneration() uint32 {
@@ -606,7 +677,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +689,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +702,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Witness) GetConfigVersion() *ConfigVersion {
@@ -666,7 +737,7 @@ type ReplicaEndpoint struct {
 
 func (x *ReplicaEndpoint) Reset() {
 	*x = ReplicaEndpoint{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +749,7 @@ func (x *ReplicaEndpoint) String() string {
 func (*ReplicaEndpoint) ProtoMessage() {}
 
 func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +762,7 @@ func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEndpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaEndpoint) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaEndpoint) GetId() uint64 {
@@ -722,7 +793,7 @@ type Enrollment struct {
 
 func (x *Enrollment) Reset() {
 	*x = Enrollment{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +805,7 @@ func (x *Enrollment) String() string {
 func (*Enrollment) ProtoMessage() {}
 
 func (x *Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +818,7 @@ func (x *Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
 func (*Enrollment) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enrollment) GetFormatVersion() uint32 {
@@ -782,13 +853,17 @@ var File_vasterline_control_v1_session_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\"\xe1\x01\n" +
+	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\x97\x02\n" +
 	"\n" +
 	"PopMessage\x12I\n" +
 	"\fsubscription\x18\x01 \x01(\v2#.vasterline.control.v1.SubscriptionH\x00R\fsubscription\x127\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vasterline.control.v1.ReportH\x00R\x06report\x12G\n" +
-	"\ftrace_result\x18\x03 \x01(\v2\".vasterline.control.v1.TraceResultH\x00R\vtraceResultB\x06\n" +
-	"\x04kind\"\xf8\x01\n" +
+	"\ftrace_result\x18\x03 \x01(\v2\".vasterline.control.v1.TraceResultH\x00R\vtraceResult\x124\n" +
+	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05helloB\x06\n" +
+	"\x04kind\"v\n" +
+	"\x05Hello\x123\n" +
+	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x128\n" +
+	"\awitness\x18\x02 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\"\xf8\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
@@ -859,50 +934,55 @@ func file_vasterline_control_v1_session_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_vasterline_control_v1_session_proto_goTypes = []any{
 	(TraceResult_IngressRole)(0), // 0: vasterline.control.v1.TraceResult.IngressRole
 	(*PopMessage)(nil),           // 1: vasterline.control.v1.PopMessage
-	(*Subscription)(nil),         // 2: vasterline.control.v1.Subscription
-	(*ControllerMessage)(nil),    // 3: vasterline.control.v1.ControllerMessage
-	(*TraceCommand)(nil),         // 4: vasterline.control.v1.TraceCommand
-	(*TraceResult)(nil),          // 5: vasterline.control.v1.TraceResult
-	(*Leadership)(nil),           // 6: vasterline.control.v1.Leadership
-	(*ConfigVersion)(nil),        // 7: vasterline.control.v1.ConfigVersion
-	(*Witness)(nil),              // 8: vasterline.control.v1.Witness
-	(*ReplicaEndpoint)(nil),      // 9: vasterline.control.v1.ReplicaEndpoint
-	(*Enrollment)(nil),           // 10: vasterline.control.v1.Enrollment
-	(*Report)(nil),               // 11: vasterline.control.v1.Report
-	(*RouteUpdate)(nil),          // 12: vasterline.control.v1.RouteUpdate
-	(*v1.ConfigUpdate)(nil),      // 13: vasterline.v1.ConfigUpdate
-	(*v1.TraceRequest)(nil),      // 14: vasterline.v1.TraceRequest
-	(*v1.TraceResponse)(nil),     // 15: vasterline.v1.TraceResponse
+	(*Hello)(nil),                // 2: vasterline.control.v1.Hello
+	(*Subscription)(nil),         // 3: vasterline.control.v1.Subscription
+	(*ControllerMessage)(nil),    // 4: vasterline.control.v1.ControllerMessage
+	(*TraceCommand)(nil),         // 5: vasterline.control.v1.TraceCommand
+	(*TraceResult)(nil),          // 6: vasterline.control.v1.TraceResult
+	(*Leadership)(nil),           // 7: vasterline.control.v1.Leadership
+	(*ConfigVersion)(nil),        // 8: vasterline.control.v1.ConfigVersion
+	(*Witness)(nil),              // 9: vasterline.control.v1.Witness
+	(*ReplicaEndpoint)(nil),      // 10: vasterline.control.v1.ReplicaEndpoint
+	(*Enrollment)(nil),           // 11: vasterline.control.v1.Enrollment
+	(*Report)(nil),               // 12: vasterline.control.v1.Report
+	(*v1.Software)(nil),          // 13: vasterline.v1.Software
+	(*RouteUpdate)(nil),          // 14: vasterline.control.v1.RouteUpdate
+	(*v1.ConfigUpdate)(nil),      // 15: vasterline.v1.ConfigUpdate
+	(*v1.TraceRequest)(nil),      // 16: vasterline.v1.TraceRequest
+	(*v1.TraceResponse)(nil),     // 17: vasterline.v1.TraceResponse
 }
 var file_vasterline_control_v1_session_proto_depIdxs = []int32{
-	2,  // 0: vasterline.control.v1.PopMessage.subscription:type_name -> vasterline.control.v1.Subscription
-	11, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
-	5,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
-	7,  // 3: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	12, // 4: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
-	8,  // 5: vasterline.control.v1.Subscription.witness:type_name -> vasterline.control.v1.Witness
-	6,  // 6: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
-	13, // 7: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.v1.ConfigUpdate
-	7,  // 8: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
-	8,  // 9: vasterline.control.v1.ControllerMessage.witness:type_name -> vasterline.control.v1.Witness
-	12, // 10: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
-	9,  // 11: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	4,  // 12: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
-	13, // 13: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
-	14, // 14: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
-	15, // 15: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
-	0,  // 16: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	7,  // 17: vasterline.control.v1.Witness.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	9,  // 18: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: vasterline.control.v1.PopMessage.subscription:type_name -> vasterline.control.v1.Subscription
+	12, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
+	6,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
+	2,  // 3: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
+	13, // 4: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
+	9,  // 5: vasterline.control.v1.Hello.witness:type_name -> vasterline.control.v1.Witness
+	8,  // 6: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	14, // 7: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
+	9,  // 8: vasterline.control.v1.Subscription.witness:type_name -> vasterline.control.v1.Witness
+	7,  // 9: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
+	15, // 10: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.v1.ConfigUpdate
+	8,  // 11: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
+	9,  // 12: vasterline.control.v1.ControllerMessage.witness:type_name -> vasterline.control.v1.Witness
+	14, // 13: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
+	10, // 14: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	5,  // 15: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
+	15, // 16: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
+	16, // 17: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
+	17, // 18: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
+	0,  // 19: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
+	8,  // 20: vasterline.control.v1.Witness.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	10, // 21: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_session_proto_init() }
@@ -916,6 +996,7 @@ func file_vasterline_control_v1_session_proto_init() {
 		(*PopMessage_Subscription)(nil),
 		(*PopMessage_Report)(nil),
 		(*PopMessage_TraceResult)(nil),
+		(*PopMessage_Hello)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -923,7 +1004,7 @@ func file_vasterline_control_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_session_proto_rawDesc), len(file_vasterline_control_v1_session_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

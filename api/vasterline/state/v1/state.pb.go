@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_DeleteToken
 	//	*Command_Join
 	//	*Command_RemoveReplica
+	//	*Command_Inventory
 	Request isCommand_Request `protobuf_oneof:"request"`
 	// The member with the name of the replica that joins or is removed, or 0.
 	ReplicaNodeId uint64 `protobuf:"varint,12,opt,name=replica_node_id,json=replicaNodeId,proto3" json:"replica_node_id,omitempty"`
@@ -173,6 +174,15 @@ func (x *Command) GetRemoveReplica() *v1.RemoveReplicaRequest {
 	return nil
 }
 
+func (x *Command) GetInventory() *Inventory {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Inventory); ok {
+			return x.Inventory
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReplicaNodeId() uint64 {
 	if x != nil {
 		return x.ReplicaNodeId
@@ -205,6 +215,11 @@ type Command_RemoveReplica struct {
 	RemoveReplica *v1.RemoveReplicaRequest `protobuf:"bytes,11,opt,name=remove_replica,json=removeReplica,proto3,oneof"`
 }
 
+type Command_Inventory struct {
+	// From the leader, without a token. It replaces the inventory.
+	Inventory *Inventory `protobuf:"bytes,30,opt,name=inventory,proto3,oneof"`
+}
+
 func (*Command_Apply) isCommand_Request() {}
 
 func (*Command_CreateTokens) isCommand_Request() {}
@@ -214,6 +229,63 @@ func (*Command_DeleteToken) isCommand_Request() {}
 func (*Command_Join) isCommand_Request() {}
 
 func (*Command_RemoveReplica) isCommand_Request() {}
+
+func (*Command_Inventory) isCommand_Request() {}
+
+// Inventory is the software of the cluster's replicas and PoPs.
+type Inventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the rules by which commands are applied. It never decreases.
+	RulesVersion uint32 `protobuf:"varint,1,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// In node ID order.
+	Nodes         []*v1.NodeSoftware `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Inventory) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Inventory) GetNodes() []*v1.NodeSoftware {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
 
 // TokenId distinguishes a token from earlier ones of the same name.
 type TokenId struct {
@@ -226,7 +298,7 @@ type TokenId struct {
 
 func (x *TokenId) Reset() {
 	*x = TokenId{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[1]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +310,7 @@ func (x *TokenId) String() string {
 func (*TokenId) ProtoMessage() {}
 
 func (x *TokenId) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[1]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +323,7 @@ func (x *TokenId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenId.ProtoReflect.Descriptor instead.
 func (*TokenId) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TokenId) GetName() string {
@@ -287,7 +359,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +371,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +384,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetRequestKey() []byte {
@@ -374,15 +446,17 @@ type Snapshot struct {
 	Objects       []*v1.Object           `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
 	Tokens        []*v1.Token            `protobuf:"bytes,7,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// Both oldest first.
-	AuditEntries  []*v1.AuditEntry `protobuf:"bytes,8,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
-	Results       []*Result        `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	AuditEntries []*v1.AuditEntry `protobuf:"bytes,8,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
+	Results      []*Result        `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	// Absent while a replica may run version 0.1.0.
+	Inventory     *Inventory `protobuf:"bytes,30,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +468,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +481,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Snapshot) GetFormatVersion() uint32 {
@@ -473,6 +547,13 @@ func (x *Snapshot) GetResults() []*Result {
 	return nil
 }
 
+func (x *Snapshot) GetInventory() *Inventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
+}
+
 // Backup is a backup file. It is enough to rebuild the cluster on an empty host.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +571,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +583,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +596,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Backup) GetFormatVersion() uint32 {
@@ -557,7 +638,7 @@ var File_vasterline_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\"\xee\x04\n" +
+	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xae\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\funix_time_ns\x18\x02 \x01(\x03R\n" +
@@ -572,9 +653,13 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\fdelete_token\x18\t \x01(\v2!.vasterline.v1.DeleteTokenRequestH\x00R\vdeleteToken\x120\n" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x1a.vasterline.v1.JoinRequestH\x00R\x04join\x12L\n" +
-	"\x0eremove_replica\x18\v \x01(\v2#.vasterline.v1.RemoveReplicaRequestH\x00R\rremoveReplica\x12&\n" +
+	"\x0eremove_replica\x18\v \x01(\v2#.vasterline.v1.RemoveReplicaRequestH\x00R\rremoveReplica\x12>\n" +
+	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryH\x00R\tinventory\x12&\n" +
 	"\x0freplica_node_id\x18\f \x01(\x04R\rreplicaNodeIdB\t\n" +
-	"\arequest\"L\n" +
+	"\arequest\"c\n" +
+	"\tInventory\x12#\n" +
+	"\rrules_version\x18\x01 \x01(\rR\frulesVersion\x121\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1b.vasterline.v1.NodeSoftwareR\x05nodes\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xb2\x02\n" +
@@ -587,7 +672,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\tviolation\x18\x04 \x01(\v2\x18.vasterline.v1.ViolationR\tviolation\x126\n" +
 	"\asummary\x18\x05 \x01(\v2\x1c.vasterline.v1.ApplyResponseR\asummary\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x128\n" +
-	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\"\x8d\x03\n" +
+	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\"\xcb\x03\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -599,7 +684,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\aobjects\x18\x06 \x03(\v2\x15.vasterline.v1.ObjectR\aobjects\x12,\n" +
 	"\x06tokens\x18\a \x03(\v2\x14.vasterline.v1.TokenR\x06tokens\x12>\n" +
 	"\raudit_entries\x18\b \x03(\v2\x19.vasterline.v1.AuditEntryR\fauditEntries\x125\n" +
-	"\aresults\x18\t \x03(\v2\x1b.vasterline.state.v1.ResultR\aresults\"\xbd\x02\n" +
+	"\aresults\x18\t \x03(\v2\x1b.vasterline.state.v1.ResultR\aresults\x12<\n" +
+	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\"\xbd\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12$\n" +
@@ -622,44 +708,49 @@ func file_vasterline_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_vasterline_state_v1_state_proto_rawDescData
 }
 
-var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: vasterline.state.v1.Command
-	(*TokenId)(nil),                 // 1: vasterline.state.v1.TokenId
-	(*Result)(nil),                  // 2: vasterline.state.v1.Result
-	(*Snapshot)(nil),                // 3: vasterline.state.v1.Snapshot
-	(*Backup)(nil),                  // 4: vasterline.state.v1.Backup
-	nil,                             // 5: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	(*v1.ApplyRequest)(nil),         // 6: vasterline.v1.ApplyRequest
-	(*v1.CreateTokensRequest)(nil),  // 7: vasterline.v1.CreateTokensRequest
-	(*v1.DeleteTokenRequest)(nil),   // 8: vasterline.v1.DeleteTokenRequest
-	(*v1.JoinRequest)(nil),          // 9: vasterline.v1.JoinRequest
-	(*v1.RemoveReplicaRequest)(nil), // 10: vasterline.v1.RemoveReplicaRequest
-	(*v1.Violation)(nil),            // 11: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 12: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 13: vasterline.v1.Object
-	(*v1.Token)(nil),                // 14: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 15: vasterline.v1.AuditEntry
+	(*Inventory)(nil),               // 1: vasterline.state.v1.Inventory
+	(*TokenId)(nil),                 // 2: vasterline.state.v1.TokenId
+	(*Result)(nil),                  // 3: vasterline.state.v1.Result
+	(*Snapshot)(nil),                // 4: vasterline.state.v1.Snapshot
+	(*Backup)(nil),                  // 5: vasterline.state.v1.Backup
+	nil,                             // 6: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	(*v1.ApplyRequest)(nil),         // 7: vasterline.v1.ApplyRequest
+	(*v1.CreateTokensRequest)(nil),  // 8: vasterline.v1.CreateTokensRequest
+	(*v1.DeleteTokenRequest)(nil),   // 9: vasterline.v1.DeleteTokenRequest
+	(*v1.JoinRequest)(nil),          // 10: vasterline.v1.JoinRequest
+	(*v1.RemoveReplicaRequest)(nil), // 11: vasterline.v1.RemoveReplicaRequest
+	(*v1.NodeSoftware)(nil),         // 12: vasterline.v1.NodeSoftware
+	(*v1.Violation)(nil),            // 13: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 14: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 15: vasterline.v1.Object
+	(*v1.Token)(nil),                // 16: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 17: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
-	1,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
-	6,  // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
-	7,  // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
-	8,  // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
-	9,  // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
-	10, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
-	11, // 6: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	12, // 7: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	13, // 8: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	14, // 9: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	15, // 10: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	2,  // 11: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	5,  // 12: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
+	7,  // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
+	8,  // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
+	9,  // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
+	10, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
+	11, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
+	1,  // 6: vasterline.state.v1.Command.inventory:type_name -> vasterline.state.v1.Inventory
+	12, // 7: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
+	13, // 8: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	14, // 9: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	15, // 10: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	16, // 11: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	17, // 12: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	3,  // 13: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 14: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	6,  // 15: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
@@ -673,6 +764,7 @@ func file_vasterline_state_v1_state_proto_init() {
 		(*Command_DeleteToken)(nil),
 		(*Command_Join)(nil),
 		(*Command_RemoveReplica)(nil),
+		(*Command_Inventory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -680,7 +772,7 @@ func file_vasterline_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_state_v1_state_proto_rawDesc), len(file_vasterline_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,46 @@
+package publisher
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+
+	"google.golang.org/protobuf/proto"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
+)
+
+// maxSoftwareBytes bounds what one PoP adds to the replicated inventory.
+const maxSoftwareBytes = 16 << 10
+
+var versionPattern = regexp.MustCompile(`^[0-9A-Za-z.+~-]{1,64}$`)
+
+// handleHello records the software of the PoP from the first message of its session, which in version
+// 0.1.0 is no hello.
+func (s *session) handleHello(hello *controlv1.Hello) error {
+	if s.software.Load() != nil {
+		return nil
+	}
+	reported := cmp.Or(hello.GetSoftware(), feature.DescribeBaseline())
+	if size := proto.Size(reported); size > maxSoftwareBytes || !versionPattern.MatchString(reported.Version) {
+		return fmt.Errorf("invalid hello: version %.64q, %d bytes", reported.Version, size)
+	}
+	// The copy omits the fields of a newer PoP, which replicas could not apply.
+	s.software.Store(&vasterlinev1.Software{Version: reported.Version, Features: reported.Features})
+	return nil
+}
+
+// ListSoftware returns the software of the connected PoPs, by node ID.
+func (p *Publisher) ListSoftware() map[uint64]*vasterlinev1.Software {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reports := map[uint64]*vasterlinev1.Software{}
+	for nodeID, s := range p.sessions {
+		if software := s.software.Load(); software != nil {
+			reports[nodeID] = software
+		}
+	}
+	return reports
+}
