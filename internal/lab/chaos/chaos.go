@@ -75,6 +75,8 @@ var faultTemplates = []string{
 	"move_sites, pop: <victim>, sites_percent: <percent>",
 	"move_prefixes, pop: <victim>, sites_percent: <20|50>",
 	"delete_sites, pop: <victim>, sites_percent: <20|50>",
+	"deny_sites, pop: <victim>, sites_percent: <20|50>",
+	"revoke_sites, pop: <victim>, sites_percent: <20|50>",
 }
 
 type generator struct {

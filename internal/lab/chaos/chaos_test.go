@@ -35,7 +35,7 @@ func TestDrawnFileIsValidRepeatableAndHasEveryAction(t *testing.T) {
 				overlapCount++
 			}
 		}
-		require.Len(t, actions, 11)
+		require.Len(t, actions, 13)
 		require.GreaterOrEqual(t, overlapCount, 9)
 	}
 }

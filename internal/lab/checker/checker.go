@@ -51,8 +51,14 @@ type checker struct {
 	stable []evidence.Interval
 	flows  []*flow
 
-	flowsByLabel map[uint32]*flow
-	movesBySite  map[int][]evidence.SiteMove
+	flowsByLabel  map[uint32]*flow
+	movesBySite   map[int][]evidence.SiteMove
+	siteHistories []siteHistory
+	// writes holds the interval of each write in siteHistories, in order.
+	writes []evidence.Interval
+	// bindings caches getBindings.
+	bindings    map[time.Duration][]binding
+	exemptFlows map[report.Exemption]flowSet
 }
 
 // Check judges a run.
@@ -64,12 +70,17 @@ func Check(input Input) *report.Report {
 		Promises:        map[report.Promise]report.Verdict{},
 		Violations:      []report.Violation{},
 		ViolationCounts: map[report.Promise]int{},
+		Exemptions:      map[report.Exemption]report.ExemptionCount{},
 	}}
 	for _, promise := range report.Promises {
 		c.report.Promises[promise], c.report.ViolationCounts[promise] = report.NotTested, 0
 	}
-	c.stable = c.findStableIntervals()
+	c.bindings, c.exemptFlows = map[time.Duration][]binding{}, map[report.Exemption]flowSet{}
+	for _, exemption := range report.Exemptions {
+		c.report.Exemptions[exemption], c.exemptFlows[exemption] = report.ExemptionCount{}, flowSet{}
+	}
 	c.indexEvidence()
+	c.stable = c.findStableIntervals()
 	c.buildPhases()
 
 	c.checkLab()
@@ -93,10 +104,11 @@ func (c *checker) checkDeliveries() {
 	for _, flow := range c.flows {
 		deliveries := c.collectDeliveries(flow)
 		conditions := c.listFlowConditions(flow)
-		gaps := findGaps(flow, deliveries)
-		c.checkOutages(flow, gaps, conditions)
+		gaps, judged := findGaps(flow, deliveries), c.listJudgedIntervals(conditions)
+		c.checkOutages(flow, gaps, judged, conditions)
+		c.countExemptLosses(flow, deliveries, conditions)
 		for _, window := range windows {
-			c.addFlowToWindow(window, flow, deliveries, gaps, conditions)
+			c.addFlowToWindow(window, flow, deliveries, gaps, judged)
 		}
 		c.addStableQuality(quality, flow, deliveries, conditions)
 		c.addSeries(flow, deliveries)

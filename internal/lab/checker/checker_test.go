@@ -99,55 +99,6 @@ func TestDuplicationReorderingAndCorruption(t *testing.T) {
 	assert.InDelta(t, 100.0/1250, result.Stable.Classes[scenario.ClassDefault].ReorderedPercent, 1e-9)
 }
 
-func TestMovedPrefix(t *testing.T) {
-	newMove := func(switchSeconds float64) *fixture {
-		f := newFixture()
-		f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: 2, Owner: 3, Interval: newInterval(10, 10.1)}}
-		f.addDisturbedFlow(scenario.ClassDefault, newInterval(switchSeconds, 30), outcome{path: newPath(0, 0, 3), sites: []int{3}})
-		return f
-	}
-	assert.Equal(t, 1500, newMove(11).checkRun(t).Packets.Delivered)
-	assert.Equal(t, 45, newMove(13).checkRun(t, report.NoMisdelivery).Packets.Misdelivered, "the old owner after the deadline")
-	assert.Equal(t, 3, newMove(9.9).checkRun(t, report.NoMisdelivery).Packets.Misdelivered, "the new owner before the request")
-
-	onRoute, offRoute, reconnected := newMove(20), newMove(20), newMove(20)
-	onRoute.addFault(t, newInterval(2, 18), "{action: partition, pops: [p2]}")
-	onRoute.checkRun(t)
-	offRoute.addFault(t, newInterval(2, 18), "{action: partition, pops: [p1]}")
-	offRoute.checkRun(t, report.NoMisdelivery)
-	reconnected.addFault(t, newInterval(2, 14), "{action: partition, pops: [p2]}")
-	// The 50 packets that the old owner gets while the run is stable are also avoidable loss.
-	assert.Equal(t, 50, reconnected.checkRun(t, report.NoMisdelivery, report.Recovery).Packets.Misdelivered)
-}
-
-func TestHeadlessPoPNeedNotFollowMovedPrefix(t *testing.T) {
-	for endSeconds, failures := range map[float64][]report.Promise{20: nil, 22: {report.Recovery}} {
-		f := newFixture()
-		f.addFault(t, newInterval(2, 18), "{action: partition, pops: [p3]}")
-		f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: 2, Owner: 3, Interval: newInterval(10, 10.1)}}
-		f.addFlow(scenario.ClassDefault, func(sendTime time.Duration) outcome {
-			if sendTime.Seconds() < 10.2 {
-				return outcome{path: newPath(0, 0, 2)}
-			} else if sendTime.Seconds() < endSeconds {
-				return outcome{}
-			}
-			return outcome{path: newPath(0, 0, 3), sites: []int{3}}
-		})
-		f.checkRun(t, failures...)
-	}
-}
-
-func TestDeletedSite(t *testing.T) {
-	for _, site := range []int{0, 2} {
-		for stopSeconds, failures := range map[float64][]report.Promise{11: nil, 15: {report.NoMisdelivery}} {
-			f := newFixture()
-			f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: site, Owner: evidence.NoSite, Interval: newInterval(10, 10.1)}}
-			f.addDisturbedFlow(scenario.ClassVoice, newInterval(stopSeconds, 30), outcome{})
-			f.checkRun(t, failures...)
-		}
-	}
-}
-
 func TestOverfullLinkFails(t *testing.T) {
 	for fault, expected := range map[string]string{
 		"{action: set_paths, from: p0, to: p2, capacity_mbps: 0.28}": "path p0 -a-> p2",

@@ -1,32 +1,43 @@
 package checker
 
 import (
+	"iter"
 	"slices"
 
 	"vasterline.dev/vasterline/internal/lab/evidence"
-	"vasterline.dev/vasterline/internal/lab/scenario"
+	"vasterline.dev/vasterline/internal/lab/report"
 )
 
 // flowCondition is what the network could do for one flow in one phase.
 type flowCondition struct {
-	// leastLoss is the loss that no routing could avoid. It is 1 without connectivity.
+	// leastLoss is the loss that no routing could avoid. It is 1 without underlay connectivity, and
+	// when exemption is set.
 	leastLoss float64
+	exemption report.Exemption
 	// isHeadless is set when a PoP of either site runs without a controller majority.
 	isHeadless bool
 }
 
-func (f flowCondition) isConnected() bool { return f.leastLoss < 1 }
+func (f flowCondition) isJudged() bool { return f.leastLoss < 1 }
 
-func (p *phase) computeLeastLoss() {
-	lossGraph := buildGraph(p.network, func(hop evidence.Link) cost { return cost{loss: computeLoss(p.getPath(hop))} })
-	for source := range p.leastLoss {
-		p.leastLoss[source] = slices.Repeat([]float64{1}, len(p.pops))
-		if !p.pops[source].isUp {
+// lossMatrix holds, by source and destination PoP, the loss of the most reliable route, or 1.
+type lossMatrix [][]float64
+
+func (p *phase) computeLossMatrix(matrix lossMatrix, isUsable func(popState) bool) {
+	lossGraph := buildGraph(p.network, func(hop evidence.Link) cost {
+		if !isUsable(p.pops[hop.Destination]) {
+			return unusable
+		}
+		return cost{loss: computeLoss(p.state.GetPath(p.network.GetPathID(hop.Source, hop.Destination, hop.Provider)))}
+	})
+	for source := range matrix {
+		matrix[source] = slices.Repeat([]float64{1}, len(p.pops))
+		if !isUsable(p.pops[source]) {
 			continue
 		}
 		for destination, routes := range lossGraph.searchRoutes(source, 1, nil) {
 			if len(routes) > 0 {
-				p.leastLoss[source][destination] = routes[0].loss
+				matrix[source][destination] = routes[0].loss
 			}
 		}
 	}
@@ -36,94 +47,79 @@ func (p *phase) computeLeastLoss() {
 func (c *checker) listFlowConditions(flow *flow) []flowCondition {
 	conditions := make([]flowCondition, len(c.phases))
 	for index, phase := range c.phases {
-		condition := &conditions[index]
-		condition.leastLoss = 1
-		destination := flow.findDestination(phase.Start)
-		if destination == evidence.NoSite {
+		acknowledged, requested, isAllowed := flow.findChanges(phase.Start)
+		if !isAllowed {
+			conditions[index] = flowCondition{leastLoss: 1, exemption: report.ForbiddenFlow}
 			continue
 		}
-		ingresses, egresses := c.findSitePoPs(flow.Source, phase.Start), c.findSitePoPs(destination, phase.Start)
-		isOutdated := func(pop int) bool { return phase.pops[pop].isHeadless() && c.mayLackOwners(pop, flow, phase.Start) }
-		if slices.ContainsFunc(ingresses, isOutdated) || slices.ContainsFunc(egresses, isOutdated) {
-			continue
+		bindings := c.getBindings(acknowledged.End)
+		conditions[index] = c.computeCondition(phase, flow, acknowledged.receiver, bindings)
+		if requested != acknowledged && !c.computeCondition(phase, flow, requested.receiver, bindings).isJudged() {
+			conditions[index] = flowCondition{leastLoss: 1, exemption: report.ForbiddenFlow}
 		}
-		for _, ingress := range ingresses {
-			uplinkLoss := phase.getUplink(flow.Source, ingress).loss
-			for _, egress := range egresses {
-				if loss := combineLoss(uplinkLoss, phase.leastLoss[ingress][egress]); loss < condition.leastLoss {
-					condition.leastLoss = min(condition.leastLoss, combineLoss(loss, phase.getDownlink(egress, destination).loss))
-				}
-			}
-		}
-		condition.leastLoss = max(condition.leastLoss, phase.computeOverloadLoss(flow, ingresses[0], egresses[0]))
-		isHeadless := func(pop int) bool { return phase.pops[pop].isHeadless() }
-		condition.isHeadless = slices.ContainsFunc(ingresses, isHeadless) || slices.ContainsFunc(egresses, isHeadless)
 	}
 	return conditions
 }
 
+// computeCondition takes the bindings of the change that made receiver the flow's destination.
+func (c *checker) computeCondition(phase *phase, flow *flow, receiver int, bindings []binding) flowCondition {
+	ingresses, egresses := c.findSitePoPs(flow.Source, phase.Start), c.findSitePoPs(receiver, phase.Start)
+	lacksChange := func(pop int) bool { return bindings[pop].reachableTime >= phase.End }
+	condition := flowCondition{leastLoss: 1}
+	for _, ingress := range ingresses {
+		uplinkLoss := phase.getUplink(flow.Source, ingress).loss
+		for _, egress := range egresses {
+			accessLoss := combineLoss(uplinkLoss, phase.getDownlink(egress, receiver).loss)
+			switch {
+			case combineLoss(accessLoss, phase.underlayLoss[ingress][egress]) == 1:
+			case phase.leastLoss[ingress][egress] == 1:
+				condition.exemption = report.LostDisk
+			case ingress == ingresses[0] && lacksChange(ingress) || egress == egresses[0] && lacksChange(egress):
+				// A site has no reason to leave a primary PoP that carries its packets.
+				return flowCondition{leastLoss: 1, exemption: report.UnreachableChange}
+			case lacksChange(ingress) || lacksChange(egress):
+				condition.exemption = report.UnreachableChange
+			default:
+				condition.leastLoss = min(condition.leastLoss, combineLoss(accessLoss, phase.leastLoss[ingress][egress]))
+			}
+		}
+	}
+	if !condition.isJudged() {
+		return condition
+	}
+	isHeadless := func(pop int) bool { return phase.pops[pop].isHeadless() }
+	return flowCondition{
+		leastLoss:  max(condition.leastLoss, phase.computeOverloadLoss(flow, ingresses, egresses)),
+		isHeadless: slices.ContainsFunc(ingresses, isHeadless) || slices.ContainsFunc(egresses, isHeadless),
+	}
+}
+
 func (s popState) isHeadless() bool { return s.isUp && !s.hasMajority }
 
-// demand compares the traffic other than bulk in one direction of a PoP with its working ports.
-type demand struct {
-	lowLatency, all, capacity float64
+// intervalSet holds disjoint intervals in order of time.
+type intervalSet []evidence.Interval
+
+// listJudgedIntervals returns the longest intervals in which a flow must be delivered.
+func (c *checker) listJudgedIntervals(conditions []flowCondition) (judged intervalSet) {
+	for index, condition := range conditions {
+		switch {
+		case !condition.isJudged():
+		case index > 0 && conditions[index-1].isJudged():
+			judged[len(judged)-1].End = c.getOpenInterval(index).End
+		default:
+			judged = append(judged, c.getOpenInterval(index))
+		}
+	}
+	return judged
 }
 
-// Directions of a port.
-const (
-	outbound = iota
-	inbound
-)
-
-func (c *checker) setDemands(current *phase) {
-	current.demandsMbps = make([][2]demand, len(current.pops))
-	for _, flow := range c.flows {
-		pops := [2]int{c.findSitePoPs(flow.Source, current.Start)[0], c.findSitePoPs(flow.Destination, current.Start)[0]}
-		if flow.Class == scenario.ClassBulk || pops[outbound] == pops[inbound] || !flow.isSending(current.Start/2+current.End/2) {
-			continue
-		}
-		for direction, pop := range pops {
-			current.demandsMbps[pop][direction].all += flow.computeWireMbps(2)
-			if flow.isLowLatency() {
-				current.demandsMbps[pop][direction].lowLatency += flow.computeWireMbps(2)
+// iterateOverlaps yields the parts of an interval that are in the set.
+func (s intervalSet) iterateOverlaps(interval evidence.Interval) iter.Seq[evidence.Interval] {
+	return func(yield func(evidence.Interval) bool) {
+		for _, element := range s {
+			if element.Overlaps(interval) && !yield(element.Intersect(interval)) {
+				return
 			}
 		}
 	}
-	for pop := range current.pops {
-		for provider := range c.Network.Providers {
-			for direction, pathsMbps := range current.sumPathCapacities(pop, provider) {
-				current.demandsMbps[pop][direction].capacity += min(pathsMbps, current.state.GetPortCapacity(pop, provider))
-			}
-		}
-	}
-}
-
-func (p *phase) sumPathCapacities(pop, provider int) (capacitiesMbps [2]float64) {
-	for peer := range p.pops {
-		for direction, ends := range [2][2]int{outbound: {pop, peer}, inbound: {peer, pop}} {
-			if path := p.getPath(evidence.Link{Source: ends[0], Destination: ends[1], Provider: provider}); !path.Down {
-				capacitiesMbps[direction] += path.CapacityMbps
-			}
-		}
-	}
-	return capacitiesMbps
-}
-
-// computeOverloadLoss returns the part of a flow that cannot fit through its primary PoPs, along
-// with the other traffic of at least its priority.
-func (p *phase) computeOverloadLoss(flow *flow, ingress, egress int) (loss float64) {
-	if ingress == egress {
-		return 0
-	}
-	for _, demand := range [2]demand{p.demandsMbps[ingress][outbound], p.demandsMbps[egress][inbound]} {
-		offered := demand.all
-		if flow.isLowLatency() {
-			offered = demand.lowLatency
-		}
-		// Without any capacity the PoP has failed, and the flow belongs on its site's other PoP.
-		if demand.capacity > 0 && offered > demand.capacity {
-			loss = max(loss, 1-demand.capacity/offered)
-		}
-	}
-	return loss
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -29,6 +30,13 @@ type deliveries struct {
 	lossTimes []time.Duration
 }
 
+// countLost returns the number of lost packets that would have arrived in the interval.
+func (d *deliveries) countLost(interval evidence.Interval) int {
+	lostBefore, _ := slices.BinarySearch(d.lossTimes, interval.Start)
+	lostByEnd, _ := slices.BinarySearch(d.lossTimes, interval.End)
+	return lostByEnd - lostBefore
+}
+
 func listArrivals(flow *flow) []delivery {
 	arrivals := make([]delivery, 0, flow.sentCount)
 	for _, reception := range flow.receptions {
@@ -47,18 +55,24 @@ func listArrivals(flow *flow) []delivery {
 func (c *checker) collectDeliveries(flow *flow) *deliveries {
 	arrivals := listArrivals(flow)
 	result := &deliveries{inOrder: arrivals[:0], bySequence: make([]*delivery, flow.PacketCount)}
-	counts, highestSequence, isReported := &c.report.Packets, -1, false
+	counts, highestSequence := &c.report.Packets, -1
+	var misdeliveredCount, duplicatedCount int
+	// While a prefix moves, its old and its new owner can each get one copy of a packet.
+	laterDeliveries := map[[2]int]bool{}
 	for _, packet := range arrivals {
 		if problem := c.findMisdelivery(flow, packet); problem != "" {
-			counts.Misdelivered++
-			if !isReported {
+			if misdeliveredCount++; misdeliveredCount == 1 {
 				c.addViolation(report.NoMisdelivery, packet.End, flow, "packet %d was handed to %s, %s", packet.sequence, c.describeSite(packet.site), problem)
 			}
-			isReported = true
 			continue
 		}
-		if result.bySequence[packet.sequence] != nil {
-			counts.Duplicated++
+		if first, key := result.bySequence[packet.sequence], [2]int{packet.sequence, packet.site}; first != nil {
+			if first.site != packet.site && !laterDeliveries[key] {
+				laterDeliveries[key] = true
+			} else if duplicatedCount++; duplicatedCount == 1 {
+				c.addViolation(report.NoMisdelivery, packet.End, flow, "packet %d was handed to %s again, %.0f ms after its first delivery",
+					packet.sequence, c.describeSite(packet.site), toMilliseconds(packet.End-first.End))
+			}
 			continue
 		}
 		packet.isReordered, highestSequence = packet.sequence < highestSequence, max(highestSequence, packet.sequence)
@@ -66,6 +80,8 @@ func (c *checker) collectDeliveries(flow *flow) *deliveries {
 		result.bySequence[packet.sequence] = &result.inOrder[len(result.inOrder)-1]
 	}
 	flow.deliveredCount = len(result.inOrder)
+	counts.Misdelivered += misdeliveredCount
+	counts.Duplicated += duplicatedCount
 	counts.Sent += flow.sentCount
 	counts.Delivered += flow.deliveredCount
 
@@ -82,15 +98,19 @@ func (c *checker) collectDeliveries(flow *flow) *deliveries {
 	return result
 }
 
-// findMisdelivery returns why a delivery is wrong, or "".
+// findMisdelivery returns why a delivery is wrong, or "". It counts a delivery that is exempt.
 func (c *checker) findMisdelivery(flow *flow, packet delivery) string {
-	switch {
+	switch prohibition, wasReceiver := flow.findProhibition(packet); {
 	case c.Run.Sites[packet.site].Tenant != c.Run.Sites[flow.Source].Tenant:
 		return "a site of another tenant"
-	case !c.couldOwn(flow.destinationOwners, packet.site, flow, packet):
-		return "which owned the destination address in no revision that a PoP on the route could still hold"
-	case !c.couldOwn(flow.sourceOwners, flow.Source, flow, packet):
-		return "although its sender owned the source address in no revision that a PoP on the route could still hold"
+	case !wasReceiver:
+		return "which was the flow's receiver in no revision"
+	case prohibition == nil || packet.Start <= prohibition.End+revisionDeadline:
+	case c.couldBypassChange(flow, packet, prohibition):
+		c.addExemption(report.UnreachableChange, flow, 1)
+	default:
+		return fmt.Sprintf("although it was sent %.3f s after the change that forbids this was acknowledged at %.3f s; last path: %s",
+			(packet.Start - prohibition.End).Seconds(), prohibition.End.Seconds(), c.describePath(flow.findLastPath(packet.End)))
 	}
 	return ""
 }

@@ -48,55 +48,58 @@ func (c *checker) newEventWindows() (windows []*eventWindow) {
 	return windows
 }
 
-func (c *checker) addFlowToWindow(window *eventWindow, flow *flow, deliveries *deliveries, gaps []evidence.Interval, conditions []flowCondition) {
-	first := sort.Search(len(gaps), func(index int) bool { return gaps[index].End > window.Start })
-	end := sort.Search(len(gaps), func(index int) bool { return gaps[index].Start >= window.End })
+// addFlowToWindow measures the parts of the window in which the flow is judged.
+func (c *checker) addFlowToWindow(window *eventWindow, flow *flow, deliveries *deliveries, gaps []evidence.Interval, judged intervalSet) {
 	if window.Start == window.End || len(gaps) == 0 {
 		return
 	}
-	// A flow that has just stopped can still lose its packets in flight.
-	first, end = min(first, len(gaps)-1), max(end, 1)
-	measureGap := func(index int) time.Duration {
-		return max(min(gaps[index].End, window.End)-gaps[index].Start-flow.Interval, 0)
+	lostCount := 0
+	for part := range judged.iterateOverlaps(window.Interval) {
+		lostCount += deliveries.countLost(part)
 	}
-	longest := first
-	for index := first; index < end; index++ {
-		if measureGap(index) > measureGap(longest) {
-			longest = index
-		}
-	}
-	lostBefore, _ := slices.BinarySearch(deliveries.lossTimes, window.Start)
-	lostByEnd, _ := slices.BinarySearch(deliveries.lossTimes, window.End)
-	if lostByEnd == lostBefore && measureGap(longest) < minListedStall {
-		return
-	}
-	for _, condition := range conditions[c.findPhaseIndex(gaps[first].Start) : c.findPhaseIndex(max(window.End-1, gaps[first].Start))+1] {
-		if !condition.isConnected() {
-			window.disconnectedCounts[flow.Class]++
-			return
-		}
+	if lostCount < deliveries.countLost(window.Interval) {
+		window.disconnectedCounts[flow.Class]++
 	}
 
+	// A flow that has just stopped can still lose its packets in flight, so the range is never empty.
+	first := sort.Search(len(gaps)-1, func(index int) bool { return gaps[index].End > window.Start })
+	end := max(sort.Search(len(gaps), func(index int) bool { return gaps[index].Start >= window.End }), 1)
+	longestIndex, longest := first, evidence.Interval{Start: gaps[first].Start}
+	for index := first; index < end; index++ {
+		for part := range judged.iterateOverlaps(gaps[index]) {
+			if part.End = min(part.End, window.End); part.End > window.Start && flow.measureOutage(part) > flow.measureOutage(longest) {
+				longestIndex, longest = index, part
+			}
+		}
+	}
+	if lostCount == 0 && flow.measureOutage(longest) < minListedStall {
+		return
+	}
 	outage := report.FlowOutage{
 		Flow:         c.describeFlow(flow),
-		StartSeconds: toSeconds(gaps[longest].Start),
-		OutageMs:     toMilliseconds(measureGap(longest)),
-		LostPackets:  lostByEnd - lostBefore,
-		Recovered:    hasRecovered(window, flow, deliveries, gaps, end-1),
+		StartSeconds: toSeconds(longest.Start),
+		OutageMs:     toMilliseconds(flow.measureOutage(longest)),
+		LostPackets:  lostCount,
+		Recovered:    !hasOpenOutage(window, flow, judged, gaps[end-1], end > len(deliveries.inOrder)) && deliversAfter(flow, deliveries, window.Start),
 	}
-	c.describeDetour(&outage, flow, deliveries, longest)
+	c.describeDetour(&outage, flow, deliveries, longestIndex)
 	window.outagesByClass[flow.Class] = append(window.outagesByClass[flow.Class], outage)
 }
 
-// hasRecovered is false when an outage over the limit is still open as the window or the flow
-// ends, or when nothing that the flow sent after the event was delivered.
-func hasRecovered(window *eventWindow, flow *flow, deliveries *deliveries, gaps []evidence.Interval, lastGapIndex int) bool {
-	gap := gaps[lastGapIndex]
-	isOpen := gap.End > window.End || lastGapIndex == len(deliveries.inOrder)
-	if isOpen && gap.End-gap.Start-flow.Interval > maxOutage {
-		return false
+// hasOpenOutage reports whether lastGap, the last that starts in the window, holds an outage over the
+// limit that is still open as the window ends, or that no delivery follows.
+func hasOpenOutage(window *eventWindow, flow *flow, judged intervalSet, lastGap evidence.Interval, endsFlow bool) bool {
+	for part := range judged.iterateOverlaps(lastGap) {
+		if part.Overlaps(window.Interval) && (part.End > window.End || endsFlow) && flow.measureOutage(part) > maxOutage {
+			return true
+		}
 	}
-	sentAfter := deliveries.bySequence[flow.countSent(window.Start):flow.sentCount]
+	return false
+}
+
+// deliversAfter is false if the flow sent packets after a time and lost them all.
+func deliversAfter(flow *flow, deliveries *deliveries, at time.Duration) bool {
+	sentAfter := deliveries.bySequence[flow.countSent(at):flow.sentCount]
 	return len(sentAfter) == 0 || slices.ContainsFunc(sentAfter, func(packet *delivery) bool { return packet != nil })
 }
 

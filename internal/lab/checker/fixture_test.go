@@ -112,12 +112,17 @@ func (f *fixture) addEvent(interval evidence.Interval) {
 	f.Run.Timeline.Events = append(f.Run.Timeline.Events, evidence.Event{Scheduled: interval.Start, Interval: interval})
 }
 
-// addFault adds an underlay event. Faults must be added in order and must not overlap.
-func (f *fixture) addFault(t *testing.T, interval evidence.Interval, text string) {
-	event, err := scenario.ParseEvent(text)
-	require.NoError(t, err)
+// addFault adds underlay events that share an interval. Intervals must be added in order and must not
+// overlap. An event that selects sites gets those whose index is that of its PoP.
+func (f *fixture) addFault(t *testing.T, interval evidence.Interval, texts ...string) {
+	set := FaultSet{Time: interval.Start}
+	for _, text := range texts {
+		event, err := scenario.ParseEvent(text)
+		require.NoError(t, err)
+		set.Faults = append(set.Faults, underlay.Fault{Event: event, Sites: []int{max(f.Network.FindPoP(event.PoP), 0)}})
+	}
 	f.addEvent(interval)
-	f.FaultSets = append(f.FaultSets, FaultSet{interval.Start, []underlay.Fault{{Event: event}}}, FaultSet{Time: interval.End})
+	f.FaultSets = append(f.FaultSets, set, FaultSet{Time: interval.End})
 }
 
 func (f *fixture) killNodes(interval evidence.Interval, role string, nodes ...int) {

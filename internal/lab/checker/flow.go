@@ -18,20 +18,14 @@ type flow struct {
 	sentCount, deliveredCount int
 	receptions                []evidence.Reception
 	// spans holds the paths of each copy.
-	spans                           [2][]evidence.PathSpan
-	sourceOwners, destinationOwners ownership
+	spans   [2][]evidence.PathSpan
+	changes []receiverChange
 	// localSeconds holds the seconds in which a packet was delivered without crossing the backbone.
 	localSeconds map[int]bool
 }
 
 func (c *checker) indexEvidence() {
-	owners := map[int]ownership{}
-	for site := range c.Run.Sites {
-		owners[site] = ownership{{Owner: site, Interval: evidence.Interval{Start: -evidence.Forever, End: -evidence.Forever}}}
-	}
-	for _, change := range c.Run.Timeline.OwnerChanges {
-		owners[change.InitialOwner] = append(owners[change.InitialOwner], change)
-	}
+	c.indexSiteHistories()
 	c.movesBySite = map[int][]evidence.SiteMove{}
 	for _, move := range c.Run.Timeline.SiteMoves {
 		c.movesBySite[move.Site] = append(c.movesBySite[move.Site], move)
@@ -41,10 +35,7 @@ func (c *checker) indexEvidence() {
 	c.flowsByLabel = map[uint32]*flow{}
 	for index := range flows {
 		plan := &c.Run.Flows[index]
-		flows[index] = &flow{
-			Flow: plan, index: index, sourceOwners: owners[plan.Source], destinationOwners: owners[plan.Destination],
-			localSeconds: map[int]bool{},
-		}
+		flows[index] = &flow{Flow: plan, index: index, changes: c.listReceiverChanges(plan), localSeconds: map[int]bool{}}
 		for _, label := range append([]uint32{plan.Label}, plan.LaterLabels...) {
 			c.flowsByLabel[label] = flows[index]
 		}
@@ -99,7 +90,7 @@ func (c *checker) findSitePoPs(site int, at time.Duration) []int {
 // listLocalPaths returns the paths of one PoP each that connect two sites at a time.
 func (c *checker) listLocalPaths(source, destination int, at time.Duration) (paths []wire.SegmentList) {
 	for _, pop := range c.findSitePoPs(source, at) {
-		if slices.Contains(c.findSitePoPs(destination, at), pop) && c.findPhase(at).pops[pop].isUp {
+		if slices.Contains(c.findSitePoPs(destination, at), pop) && c.findPhase(at).pops[pop].isRunning {
 			paths = append(paths, wire.NewSegmentList(evidence.ToPoPID(pop)))
 		}
 	}

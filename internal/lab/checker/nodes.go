@@ -4,10 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"vasterline.dev/vasterline/api/client"
-	"vasterline.dev/vasterline/internal/lab/configload"
 	"vasterline.dev/vasterline/internal/lab/evidence"
-	"vasterline.dev/vasterline/internal/lab/scenario"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
@@ -47,35 +44,31 @@ func (p *phase) canExchangeWithAny(endpoint underlay.Endpoint, others []underlay
 	return slices.ContainsFunc(others, func(other underlay.Endpoint) bool { return p.canExchange(endpoint, other) })
 }
 
-// losesRevision reports whether a PoP's disk, after an outage, lacks a revision that the PoP has held.
-func (c *checker) losesRevision(outage *evidence.NodeOutage) bool {
-	wasReceived := func(at time.Duration) bool {
-		return at < outage.Start && len(c.phases) > 0 && c.findPhase(at).pops[outage.Index].hasMajority
+// setPoPStates updates recoveryTimes, which holds how much longer each PoP that lost its disk needs
+// a controller majority before it counts as up.
+func (c *checker) setPoPStates(current *phase, leaders []underlay.Endpoint, recoveryTimes []time.Duration) {
+	if c.isMajorityDamaged(current.Start) {
+		leaders = nil
 	}
-	isEventLost := func(event scenario.Event) bool { return event.UsesAPI() && wasReceived(event.At) }
-	isWriteLost := func(write configload.Operation) bool {
-		return write.IsWrite() && write.Outcome == client.Applied && wasReceived(write.End)
-	}
-	return outage.IsDiskEmpty || outage.IsDiskStale &&
-		(slices.ContainsFunc(c.Scenario.Events, isEventLost) || c.Config != nil && slices.ContainsFunc(c.Config.Operations, isWriteLost))
-}
-
-// setPoPStates updates lacksRoutes, which marks the PoPs that lost their disk and have not had a
-// controller since.
-func (c *checker) setPoPStates(current *phase, leaders []underlay.Endpoint, lacksRoutes []bool) {
-	canServe := !c.isMajorityDamaged(current.Start)
 	for pop := range c.Network.PoPs {
-		outage := c.findOutage(evidence.RolePoP, pop, current.Interval)
-		hasMajority := canServe && current.canExchangeWithAny(underlay.Endpoint{Kind: underlay.KindPoPControl, Index: pop}, leaders)
-		if outage != nil {
-			lacksRoutes[pop] = lacksRoutes[pop] || c.losesRevision(outage)
-		} else if lacksRoutes[pop] && hasMajority && c.findPhase(current.Start - settleTime).pops[pop].hasMajority {
-			lacksRoutes[pop] = false
+		outage, control := c.findOutage(evidence.RolePoP, pop, current.Interval), underlay.Endpoint{Kind: underlay.KindPoPControl, Index: pop}
+		state := popState{isRunning: outage == nil, isUp: outage == nil && recoveryTimes[pop] <= 0, leaderLoss: [2]float64{1, 1}}
+		for _, leader := range leaders {
+			if current.canExchange(control, leader) {
+				state.hasMajority = true
+				state.leaderLoss = [2]float64{outbound: current.summarizeLink(control, leader).loss, inbound: current.summarizeLink(leader, control).loss}
+			}
 		}
-		isDrained := slices.ContainsFunc(c.Run.Timeline.Drains, func(drain evidence.Drain) bool {
+		state.isDrained = slices.ContainsFunc(c.Run.Timeline.Drains, func(drain evidence.Drain) bool {
 			return drain.PoP == pop && drain.Contains(current.Start)
 		})
-		current.pops = append(current.pops, popState{isUp: outage == nil && !lacksRoutes[pop], isDrained: isDrained, hasMajority: hasMajority})
+		current.pops = append(current.pops, state)
+
+		if state.isRunning && state.hasMajority {
+			recoveryTimes[pop] -= current.End - current.Start
+		} else if recoveryTimes[pop] > 0 || outage != nil && (outage.IsDiskEmpty || outage.IsDiskStale) {
+			recoveryTimes[pop] = settleTime
+		}
 	}
 }
 

@@ -34,41 +34,49 @@ func findGaps(flow *flow, deliveries *deliveries) []evidence.Interval {
 
 // checkOutages judges every gap of a flow in the whole run, whichever events it spans, and even if
 // its packets were only delayed.
-func (c *checker) checkOutages(flow *flow, gaps []evidence.Interval, conditions []flowCondition) {
+func (c *checker) checkOutages(flow *flow, gaps []evidence.Interval, judged intervalSet, conditions []flowCondition) {
 	for index, phase := range c.phases {
-		hasTraffic := flow.countSent(phase.Start) < flow.countSent(phase.End)
-		c.markTested(report.HeadlessForwarding, conditions[index].isHeadless && conditions[index].isConnected() && hasTraffic)
+		c.markTested(report.HeadlessForwarding, conditions[index].isHeadless && flow.countSent(phase.Start) < flow.countSent(phase.End))
 	}
-	firstPhase := 0
 	for _, gap := range gaps {
-		for firstPhase < len(c.phases)-1 && c.phases[firstPhase].End <= gap.Start {
-			firstPhase++
+		for part := range judged.iterateOverlaps(gap) {
+			c.checkOutage(flow, part, conditions)
 		}
-		// Only the parts of the gap with connectivity count, each by itself.
-		part, worst := gap, flowCondition{}
-		for index := firstPhase; index < len(c.phases) && c.phases[index].Start < gap.End; index++ {
-			if condition := conditions[index]; condition.isConnected() {
-				worst = flowCondition{max(worst.leastLoss, condition.leastLoss), worst.isHeadless || condition.isHeadless}
-				continue
-			}
-			c.checkOutage(flow, evidence.Interval{Start: part.Start, End: c.phases[index].Start}, worst)
-			part.Start, worst = c.phases[index].End, flowCondition{}
-		}
-		c.checkOutage(flow, part, worst)
 	}
 }
 
-func (c *checker) checkOutage(flow *flow, gap evidence.Interval, condition flowCondition) {
-	outage, longest := gap.End-gap.Start-flow.Interval, &c.report.Outages
+func (f *flow) measureOutage(gap evidence.Interval) time.Duration {
+	return max(gap.End-gap.Start-f.Interval, 0)
+}
+
+func (c *checker) checkOutage(flow *flow, gap evidence.Interval, conditions []flowCondition) {
+	outage, longest := flow.measureOutage(gap), &c.report.Outages
+	if outage == 0 {
+		return
+	}
+	lossiest, isHeadless := c.findPhaseIndex(gap.Start), false
+	for index := lossiest; index < len(c.phases) && c.phases[index].Start < gap.End; index++ {
+		isHeadless = isHeadless || conditions[index].isHeadless
+		if conditions[index].leastLoss > conditions[lossiest].leastLoss {
+			lossiest = index
+		}
+	}
 	longest.MaxMs = max(longest.MaxMs, toMilliseconds(outage))
-	if condition.isHeadless {
+	if isHeadless {
 		longest.MaxHeadlessMs = max(longest.MaxHeadlessMs, toMilliseconds(outage))
 	}
-	if outage <= maxOutage || math.Pow(condition.leastLoss, float64(outage)/float64(flow.Interval)) >= minChanceProbability {
+	if outage <= maxOutage {
+		return
+	}
+	if math.Pow(conditions[lossiest].leastLoss, float64(outage)/float64(flow.Interval)) >= minChanceProbability {
+		// The loss of one phase does not explain an outage that is too long without that phase.
+		excluded := c.getOpenInterval(lossiest).Intersect(gap)
+		c.checkOutage(flow, evidence.Interval{Start: gap.Start, End: excluded.Start}, conditions)
+		c.checkOutage(flow, evidence.Interval{Start: excluded.End, End: gap.End}, conditions)
 		return
 	}
 	promises := []report.Promise{report.Recovery}
-	if condition.isHeadless {
+	if isHeadless {
 		promises = append(promises, report.HeadlessForwarding)
 	}
 	for _, promise := range promises {

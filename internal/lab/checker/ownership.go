@@ -1,83 +1,105 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/lab/evidence"
 )
 
-// revisionDeadline is how long after its acknowledgement a connected PoP may lack a revision.
-const revisionDeadline = 2 * time.Second
-
-// ownership is the history of one address. Its first element is the owner at time 0.
-type ownership []evidence.OwnerChange
-
-// findOwners returns the owner in the last acknowledged and in the last requested revision.
-func (o ownership) findOwners(at time.Duration) (owners [2]int) {
-	for _, change := range o {
-		if change.End <= at {
-			owners[0] = change.Owner
-		}
-		if change.Start <= at {
-			owners[1] = change.Owner
-		}
-	}
-	return owners
+// receiverChange is a write after which only receiver, or with NoSite no site, may be handed a
+// flow's packets. Its interval lasts from the request to the acknowledgement.
+type receiverChange struct {
+	evidence.Interval
+	receiver int
 }
 
-// findDestination returns the site that must receive the flow at a time. It is NoSite when the
-// configuration, or a write in progress, lets the backbone drop the flow.
-func (f *flow) findDestination(at time.Duration) int {
-	destinations := f.destinationOwners.findOwners(at)
-	if f.sourceOwners.findOwners(at) != [2]int{f.Source, f.Source} ||
-		slices.Contains(destinations[:], evidence.NoSite) || slices.Contains(destinations[:], f.Source) {
+// siteHistory holds the writes that affected one site or the addresses that it had at time 0.
+type siteHistory struct {
+	owners       []evidence.OwnerChange
+	restrictions []evidence.Restriction
+}
+
+func (c *checker) indexSiteHistories() {
+	c.siteHistories = make([]siteHistory, len(c.Run.Sites))
+	for _, change := range c.Run.Timeline.OwnerChanges {
+		history := &c.siteHistories[change.InitialOwner]
+		history.owners, c.writes = append(history.owners, change), append(c.writes, change.Interval)
+	}
+	for _, change := range c.Run.Timeline.Restrictions {
+		history := &c.siteHistories[change.Site]
+		history.restrictions, c.writes = append(history.restrictions, change), append(c.writes, change.Interval)
+	}
+	slices.SortFunc(c.writes, func(a, b evidence.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	c.writes = slices.Compact(c.writes)
+}
+
+// findOwner returns the owner of a site's initial addresses after the writes requested by a time.
+func (c *checker) findOwner(initialOwner int, at time.Duration) int {
+	for _, change := range slices.Backward(c.siteHistories[initialOwner].owners) {
+		if change.Start <= at {
+			return change.Owner
+		}
+	}
+	return initialOwner
+}
+
+func (c *checker) findRestriction(site int, at time.Duration) evidence.Restriction {
+	for _, change := range slices.Backward(c.siteHistories[site].restrictions) {
+		if change.Start <= at {
+			return change
+		}
+	}
+	return evidence.Restriction{}
+}
+
+// findReceiver returns the site that may be handed the flow after the writes requested by a time.
+func (c *checker) findReceiver(flow *evidence.Flow, at time.Duration) int {
+	owner := c.findOwner(flow.Destination, at)
+	if owner == evidence.NoSite || c.findOwner(flow.Source, at) != flow.Source || c.findRestriction(flow.Source, at).IsRevoked {
 		return evidence.NoSite
 	}
-	return destinations[0]
+	if restriction := c.findRestriction(owner, at); restriction.IsDenied || restriction.IsRevoked {
+		return evidence.NoSite
+	}
+	return owner
 }
 
-// couldOwn reports whether site has an address in a revision that a PoP on the packet's route
-// could hold.
-func (c *checker) couldOwn(owners ownership, site int, flow *flow, packet delivery) bool {
-	for index, change := range owners {
-		if change.Owner != site || packet.End < change.Start {
-			continue
-		}
-		if index == len(owners)-1 || packet.Start < owners[index+1].End+revisionDeadline {
-			return true
-		}
-		for _, path := range c.appendPossiblePaths(nil, flow, packet.site, packet.Interval) {
-			for _, segment := range path[:path.Len()] {
-				if !c.mustHoldRevision(evidence.ToPoPIndex(segment.PoP()), owners[index+1].End, packet.Start) {
-					return true
-				}
-			}
+// listReceiverChanges starts with the configuration at time 0.
+func (c *checker) listReceiverChanges(flow *evidence.Flow) []receiverChange {
+	changes := []receiverChange{{evidence.Interval{Start: -evidence.Forever, End: -evidence.Forever}, flow.Destination}}
+	for _, write := range c.writes {
+		if receiver := c.findReceiver(flow, write.Start); receiver != changes[len(changes)-1].receiver {
+			changes = append(changes, receiverChange{write, receiver})
 		}
 	}
-	return false
+	return changes
 }
 
-// mayLackOwners reports whether a PoP could have missed a change to one of the flow's addresses.
-func (c *checker) mayLackOwners(pop int, flow *flow, at time.Duration) bool {
-	isMissed := func(change evidence.OwnerChange) bool {
-		return change.End <= at && !c.mustHoldRevision(pop, change.End, at)
+// findChanges returns the last acknowledged and the last requested change at a time. isAllowed is
+// false if either forbids the flow, or gives both its addresses to one site.
+func (f *flow) findChanges(at time.Duration) (acknowledged, requested receiverChange, isAllowed bool) {
+	for _, change := range f.changes {
+		if change.End <= at {
+			acknowledged = change
+		}
+		if change.Start <= at {
+			requested = change
+		}
 	}
-	return slices.ContainsFunc(flow.sourceOwners[1:], isMissed) || slices.ContainsFunc(flow.destinationOwners[1:], isMissed)
+	receivers := []int{acknowledged.receiver, requested.receiver}
+	return acknowledged, requested, !slices.Contains(receivers, evidence.NoSite) && !slices.Contains(receivers, f.Source)
 }
 
-// mustHoldRevision reports whether a PoP has had the time to install a revision: since the
-// deadline, and since it last lost its disk, it had a controller while no fault was recent.
-func (c *checker) mustHoldRevision(pop int, acknowledgedTime, at time.Duration) bool {
-	for _, phase := range slices.Backward(c.phases[:c.findPhaseIndex(at)+1]) {
-		end := min(at, phase.End)
-		outage := c.findOutage(evidence.RolePoP, pop, phase.Interval)
-		if end < acknowledgedTime+revisionDeadline || outage != nil && outage.IsDiskStale {
-			return false
+// findProhibition returns the change that ended the last permission of the packet's site before
+// the delivery, or nil if none did. wasReceiver is false if the site never had a permission.
+func (f *flow) findProhibition(packet delivery) (prohibition *receiverChange, wasReceiver bool) {
+	for index, change := range slices.Backward(f.changes) {
+		if change.receiver == packet.site && change.Start <= packet.End {
+			return prohibition, true
 		}
-		if phase.pops[pop].isUp && phase.pops[pop].hasMajority && end-phase.lastFaultTime >= settleTime {
-			return true
-		}
+		prohibition = &f.changes[index]
 	}
-	return false
+	return nil, false
 }

@@ -31,15 +31,17 @@ type phase struct {
 	// hasQuorum is set when a running replica reaches a majority. hasIntactQuorum counts no replica
 	// that has yet to catch up after losing its disk.
 	hasQuorum, hasIntactQuorum bool
-	// leastLoss[source][destination] is the loss of the most reliable route, or 1 without a route.
-	leastLoss [][]float64
+	// underlayLoss has the routes over running PoPs, and leastLoss those over PoPs that are up.
+	underlayLoss, leastLoss lossMatrix
 	// demandsMbps[pop][direction] is what the flows with that primary PoP offer to the backbone.
 	demandsMbps [][2]demand
 }
 
 type popState struct {
-	// isUp means that the process runs and has routes.
-	isUp, isDrained, hasMajority bool
+	// isUp means that the PoP runs and has had the time to replace a lost disk.
+	isRunning, isUp, isDrained, hasMajority bool
+	// leaderLoss is the loss, by direction, of the PoP's own link to a leader with a majority.
+	leaderLoss [2]float64
 }
 
 // computeLoss returns the fraction of datagrams that a link drops or corrupts.
@@ -119,6 +121,18 @@ func (c *checker) findPhaseIndex(at time.Duration) int {
 
 func (c *checker) findPhase(at time.Duration) *phase { return c.phases[c.findPhaseIndex(at)] }
 
+// getOpenInterval returns the times for which findPhaseIndex returns index.
+func (c *checker) getOpenInterval(index int) evidence.Interval {
+	interval := c.phases[index].Interval
+	if index == 0 {
+		interval.Start = -evidence.Forever
+	}
+	if index == len(c.phases)-1 {
+		interval.End = evidence.Forever
+	}
+	return interval
+}
+
 // hasFailedTwice reports whether isWorking turned false twice in the flapWindow before a time.
 func (c *checker) hasFailedTwice(at time.Duration, isWorking func(*phase) bool) bool {
 	// Everything worked at convergence, or else it never does and the result does not matter.
@@ -161,7 +175,7 @@ func (c *checker) buildPhases() {
 	var searches errgroup.Group
 	searches.SetLimit(runtime.GOMAXPROCS(0))
 	boundaries, faultTimes := c.listPhaseBoundaries(), c.listFaultTimes()
-	lacksRoutes, catchUpTimes := make([]bool, len(c.Network.PoPs)), make([]time.Duration, len(c.Network.ControllerPoPs))
+	recoveryTimes, catchUpTimes := make([]time.Duration, len(c.Network.PoPs)), make([]time.Duration, len(c.Network.ControllerPoPs))
 	for index, start := range boundaries[:len(boundaries)-1] {
 		current := &phase{
 			Interval:      evidence.Interval{Start: start, End: boundaries[index+1]},
@@ -174,17 +188,29 @@ func (c *checker) buildPhases() {
 				current.lastFaultTime = max(current.lastFaultTime, at)
 			}
 		}
-		c.setPoPStates(current, c.setReplicaStates(current, catchUpTimes), lacksRoutes)
+		c.setPoPStates(current, c.setReplicaStates(current, catchUpTimes), recoveryTimes)
 		c.setDemands(current)
 		if index > 0 && current.lastFaultTime < start && slices.Equal(current.pops, c.phases[index-1].pops) {
-			current.leastLoss = c.phases[index-1].leastLoss
+			current.underlayLoss, current.leastLoss = c.phases[index-1].underlayLoss, c.phases[index-1].leastLoss
 		} else {
-			current.leastLoss = make([][]float64, len(current.pops))
-			searches.Go(func() error { current.computeLeastLoss(); return nil })
+			current.startLossSearches(&searches)
 		}
 		c.phases = append(c.phases, current)
 	}
 	_ = searches.Wait()
+}
+
+func (p *phase) startLossSearches(searches *errgroup.Group) {
+	startSearch := func(isUsable func(popState) bool) lossMatrix {
+		matrix := make(lossMatrix, len(p.pops))
+		searches.Go(func() error { p.computeLossMatrix(matrix, isUsable); return nil })
+		return matrix
+	}
+	p.underlayLoss = startSearch(func(pop popState) bool { return pop.isRunning })
+	p.leastLoss = p.underlayLoss
+	if slices.ContainsFunc(p.pops, func(pop popState) bool { return pop.isRunning != pop.isUp }) {
+		p.leastLoss = startSearch(func(pop popState) bool { return pop.isUp })
+	}
 }
 
 func (c *checker) findFaults(at time.Duration) []underlay.Fault {

@@ -70,7 +70,10 @@ func TestDisconnectedFlowMustRecoverAfterReconnection(t *testing.T) {
 		f := newFixture()
 		f.killNodes(newInterval(10, 20), evidence.RolePoP, 2, 3)
 		f.addDisturbedFlow(scenario.ClassVoice, newInterval(10, endSeconds), outcome{})
-		assert.Equal(t, report.EventClass{DisconnectedFlows: 1}, f.checkRun(t, failures...).Events[0].Classes[scenario.ClassVoice])
+		class := f.checkRun(t, failures...).Events[0].Classes[scenario.ClassVoice]
+		assert.Equal(t, 1, class.DisconnectedFlows)
+		assert.InDelta(t, 1000*(endSeconds-20), class.OutageMs.Max, 60)
+		assert.InDelta(t, 50*(endSeconds-20), class.LostPackets, 3)
 	}
 }
 
@@ -89,7 +92,8 @@ func TestAvoidableLoss(t *testing.T) {
 		"{action: set_paths, from: [p0, p1], providers: a, loss_percent: 4}": {report.Recovery},
 		"{action: set_paths, from: [p0, p1], loss_percent: 4}":               nil,
 		"{action: set_port, pop: p0, providers: a, capacity_mbps: 0.06}":     {report.Recovery},
-		"{action: set_port, pop: p0, capacity_mbps: 0.06}":                   nil,
+		"{action: set_port, pop: p0, capacity_mbps: 0.06}":                   {report.Recovery},
+		"{action: set_paths, from: [p0, p1], capacity_mbps: 0.01}":           nil,
 	} {
 		f := newFixture()
 		f.addFault(t, newInterval(0, 99), fault)
@@ -114,17 +118,34 @@ func TestHeadlessForwarding(t *testing.T) {
 	}
 }
 
-func TestStaleDiskExcusesAHeadlessPoPOnlyIfItLacksARevision(t *testing.T) {
-	for writeSeconds, failures := range map[time.Duration][]report.Promise{2: nil, 8: {report.Recovery, report.HeadlessForwarding}} {
+func TestLostDiskCountsAsDownUntilFiveSecondsWithAMajority(t *testing.T) {
+	for endSeconds, failures := range map[float64][]report.Promise{22.9: nil, 23.1: {report.Recovery}} {
 		f := newFixture()
-		f.Scenario.Events = []scenario.Event{{At: writeSeconds * time.Second, Action: scenario.ActionMoveSites}}
 		f.Run.Sites[0].PoPs = []int{0}
-		f.addFault(t, newInterval(5, 99), "{action: partition, pops: all}")
+		f.addFault(t, newInterval(5, 15), "{action: partition, pops: all}")
 		f.killNodes(newInterval(10, 11), evidence.RolePoP, 0)
 		f.Run.Timeline.NodeOutages[0].IsDiskStale = true
-		f.addDisturbedFlow(scenario.ClassBulk, newInterval(10, 99), outcome{})
-		f.checkRun(t, failures...)
+		f.addDisturbedFlow(scenario.ClassBulk, newInterval(10, endSeconds), outcome{})
+		assert.Equal(t, report.ExemptionCount{Flows: 1, Packets: 450}, f.checkRun(t, failures...).Exemptions[report.LostDisk])
 	}
+}
+
+func TestInjectedLossExcusesNoLaterOutage(t *testing.T) {
+	for endSeconds, failures := range map[float64][]report.Promise{17: nil, 19: {report.Recovery}} {
+		f := newFixture()
+		f.addFault(t, newInterval(10, 15), "{action: set_paths, loss_percent: 90}")
+		f.addDisturbedFlow(scenario.ClassDefault, newInterval(10, endSeconds), outcome{})
+		assert.Equal(t, 248, f.checkRun(t, failures...).Exemptions[report.UnavoidableLoss].Packets)
+	}
+}
+
+func TestInjectedLossOfOneFlowExcusesNoOtherFlow(t *testing.T) {
+	f := newFixture()
+	f.Run.Sites[1].PoPs = []int{1}
+	f.addFault(t, newInterval(0, 99), "{action: set_access, pop: p1, loss_percent: 20}")
+	f.addConstantFlow(scenario.ClassDefault, outcome{path: newPath(0, 1, 2)}).Source = 1
+	f.addDisturbedFlow(scenario.ClassDefault, newInterval(10, 12), outcome{})
+	f.checkRun(t, report.Recovery)
 }
 
 func TestReplicaWithALostDiskCountsOnlyAfterItCouldCatchUp(t *testing.T) {

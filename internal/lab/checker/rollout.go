@@ -99,12 +99,12 @@ func (p *phase) hasDownPath(list wire.SegmentList) bool {
 	return false
 }
 
-// measureEnforcement returns how long ingress PoPs kept sending to the sites deleted in the interval.
+// measureEnforcement returns how long ingress PoPs kept forwarding the flows that a write in the interval forbade for good.
 func (c *checker) measureEnforcement(interval evidence.Interval) report.Distribution {
 	var delaysMs []float64
 	for _, flow := range c.flows {
-		change := flow.destinationOwners[len(flow.destinationOwners)-1]
-		if spans := flow.spans[0]; change.Owner == evidence.NoSite && interval.Contains(change.Start) && len(spans) > 0 {
+		change := flow.changes[len(flow.changes)-1]
+		if spans := flow.spans[0]; change.receiver == evidence.NoSite && interval.Contains(change.Start) && len(spans) > 0 {
 			delaysMs = append(delaysMs, toMilliseconds(max(spans[len(spans)-1].Last-change.End, 0)))
 		}
 	}

@@ -37,8 +37,8 @@ func (c *checker) listDisturbances() (times []time.Duration) {
 	for _, move := range c.Run.Timeline.SiteMoves {
 		times = append(times, move.Start, move.End)
 	}
-	for _, change := range c.Run.Timeline.OwnerChanges {
-		times = append(times, change.Start, change.End)
+	for _, write := range c.writes {
+		times = append(times, write.Start, write.End)
 	}
 	slices.Sort(times)
 	return slices.Compact(times)
@@ -61,7 +61,7 @@ func (c *checker) findStablePart(interval evidence.Interval) evidence.Interval {
 	if index == len(c.stable) || !c.stable[index].Overlaps(interval) {
 		return evidence.Interval{}
 	}
-	return evidence.Interval{Start: max(interval.Start, c.stable[index].Start), End: min(interval.End, c.stable[index].End)}
+	return interval.Intersect(c.stable[index])
 }
 
 func (c *checker) isStable(interval evidence.Interval) bool {
@@ -85,24 +85,32 @@ func (c *checker) findStablePhase(second int) *phase {
 // lossTotals compares the packets lost with those that the best routing would have lost.
 type lossTotals struct {
 	sent, lost float64
-	// connectedSent were sent with connectivity. unavoidable has a binomial distribution.
-	connectedSent, unavoidableMean, unavoidableVariance float64
+	// judgedSent and judgedLost count the packets that had to be delivered.
+	judgedSent, judgedLost float64
+	// lostOnLossyRoutes had no lossless route. The best routing's share of it has a binomial distribution.
+	lostOnLossyRoutes, unavoidableMean, unavoidableVariance float64
 }
 
 func (t *lossTotals) addPackets(sent, lost float64, condition flowCondition) {
 	t.sent, t.lost = t.sent+sent, t.lost+lost
-	if !condition.isConnected() {
-		t.unavoidableMean += lost
+	if !condition.isJudged() {
 		return
 	}
-	t.connectedSent += sent
-	t.unavoidableMean += sent * condition.leastLoss
-	t.unavoidableVariance += sent * condition.leastLoss * (1 - condition.leastLoss)
+	t.judgedSent, t.judgedLost = t.judgedSent+sent, t.judgedLost+lost
+	if condition.leastLoss > 0 {
+		t.lostOnLossyRoutes += lost
+		t.unavoidableMean += sent * condition.leastLoss
+		t.unavoidableVariance += sent * condition.leastLoss * (1 - condition.leastLoss)
+	}
 }
 
-// computeAvoidablePercent allows three standard deviations, which is 0 when a lossless route exists.
+// countUnavoidable allows three standard deviations. It never includes a packet with a lossless route.
+func (t *lossTotals) countUnavoidable() float64 {
+	return min(t.lostOnLossyRoutes, t.unavoidableMean+3*math.Sqrt(t.unavoidableVariance))
+}
+
 func (t *lossTotals) computeAvoidablePercent() float64 {
-	return computePercent(max(t.lost-t.unavoidableMean-3*math.Sqrt(t.unavoidableVariance), 0), t.connectedSent)
+	return computePercent(t.judgedLost-t.countUnavoidable(), t.judgedSent)
 }
 
 type classQuality struct {
@@ -128,9 +136,7 @@ func (c *checker) addStableQuality(totals qualityTotals, flow *flow, deliveries 
 		packets := deliveries.bySequence[flow.countSent(part.Start):flow.countSent(part.End)]
 		deliveredCount := c.addDelays(quality, flow, phase, packets)
 		// A packet that the next event catches in flight is that event's loss.
-		lostBefore, _ := slices.BinarySearch(deliveries.lossTimes, part.Start)
-		lostByEnd, _ := slices.BinarySearch(deliveries.lossTimes, part.End)
-		lost := float64(lostByEnd - lostBefore)
+		lost := float64(deliveries.countLost(part))
 		sent := float64(deliveredCount) + lost
 		quality.all.addPackets(sent, lost, condition)
 		if condition.isHeadless {
@@ -201,7 +207,7 @@ func (c *checker) reportStableQuality(totals qualityTotals) {
 		}
 		if class == scenario.ClassBulk {
 			// The utilization limit may require any part of bulk to be dropped.
-			quality.all.unavoidableMean, quality.headless = quality.all.lost, lossTotals{}
+			quality.all, quality.headless = lossTotals{sent: quality.all.sent, lost: quality.all.lost}, lossTotals{}
 		}
 		getDelayMs := func(fraction float64) float64 { return toMilliseconds(quality.addedDelays.Quantile(fraction)) }
 		stable.Classes[class] = report.StableClass{

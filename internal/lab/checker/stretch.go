@@ -131,10 +131,11 @@ func (c *checker) checkFlowStretch(totals *stretchTotals, finder *routeFinder, f
 // checkPrimaryPoPs keeps a flow from passing with a perfect path between the wrong PoPs.
 func (c *checker) checkPrimaryPoPs(totals *stretchTotals, finder *routeFinder, flow *flow, second int) {
 	at := finder.phase.Start
-	destination := flow.findDestination(at)
-	if destination == evidence.NoSite {
+	change, _, isRequired := flow.findChanges(at)
+	if !isRequired {
 		return
 	}
+	destination := change.receiver
 	sourcePrimary, destinationPrimary := c.findSitePoPs(flow.Source, at)[0], c.findSitePoPs(destination, at)[0]
 	isAllowed := func(path wire.SegmentList) bool {
 		ingress, egress := getIngress(path), getEgress(path)

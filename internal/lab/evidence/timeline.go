@@ -9,9 +9,10 @@ type Timeline struct {
 	// NodeOutages lists each time that a process was killed, paused or restarted.
 	NodeOutages []NodeOutage
 	Drains      []Drain
-	// SiteMoves and OwnerChanges are in the order of their requests.
+	// SiteMoves, OwnerChanges and Restrictions are in the order of their requests.
 	SiteMoves    []SiteMove
 	OwnerChanges []OwnerChange
+	Restrictions []Restriction
 }
 
 // Interval is the half-open time range [Start, End).
@@ -24,6 +25,11 @@ func (i Interval) Contains(at time.Duration) bool { return i.Start <= at && at <
 
 // Overlaps reports whether the intervals have a time in common.
 func (i Interval) Overlaps(other Interval) bool { return i.Start < other.End && other.Start < i.End }
+
+// Intersect returns the common part of two intervals that overlap.
+func (i Interval) Intersect(other Interval) Interval {
+	return Interval{max(i.Start, other.Start), min(i.End, other.End)}
+}
 
 // Event is a scenario event as it was applied.
 type Event struct {
@@ -72,6 +78,15 @@ type OwnerChange struct {
 	InitialOwner int
 	// Owner is the site that has them after the write, or NoSite.
 	Owner int
+	// Interval lasts from the request to its acknowledgement.
+	Interval
+}
+
+// Restriction is a write that denied or allowed traffic to a site, or revoked or replaced its key.
+type Restriction struct {
+	Site int
+	// IsDenied and IsRevoked are the state after the write.
+	IsDenied, IsRevoked bool
 	// Interval lasts from the request to its acknowledgement.
 	Interval
 }

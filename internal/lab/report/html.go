@@ -37,7 +37,7 @@ func (r *Report) WriteHTML(writer io.Writer) error {
 		return err
 	}
 	sections := []section{
-		{Title: "Promises", Tables: []table{r.buildPromiseTable(), r.buildViolationTable()}},
+		{Title: "Promises", Tables: []table{r.buildPromiseTable(), r.buildViolationTable(), r.buildExemptionTable()}},
 		{Title: "Whole run", Plots: r.buildPlots(0, r.DurationSeconds), Tables: []table{r.buildEventTable(), r.buildStableTable()}},
 	}
 	for _, event := range r.Events {

@@ -51,8 +51,9 @@ type Report struct {
 
 	Promises map[Promise]Verdict `json:"promises"`
 	// Violations holds the first few of each promise, and ViolationCounts counts all of them.
-	Violations      []Violation     `json:"violations"`
-	ViolationCounts map[Promise]int `json:"violation_counts"`
+	Violations      []Violation                  `json:"violations"`
+	ViolationCounts map[Promise]int              `json:"violation_counts"`
+	Exemptions      map[Exemption]ExemptionCount `json:"exemptions"`
 
 	Packets        Packets     `json:"packets"`
 	Events         []Event     `json:"events"`
@@ -149,7 +150,7 @@ type EventClass struct {
 	// StalledFlows had an outage but lost nothing, as when a paused PoP delivers its packets late.
 	StalledFlows int          `json:"stalled_flows"`
 	StallMs      Distribution `json:"stall_ms"`
-	// DisconnectedFlows lost packets that no route could have delivered.
+	// DisconnectedFlows lost packets without underlay connectivity or under an exemption.
 	DisconnectedFlows int `json:"disconnected_flows"`
 }
 

@@ -24,7 +24,7 @@ func (t *table) addRow(format string, arguments ...any) {
 func (r *Report) WriteSummary(writer io.Writer) error {
 	output := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(output, "\n%s: %s\n", r.Scenario, r.describeScale())
-	for _, rows := range []table{r.buildEventTable(), r.buildStableTable(), r.buildPromiseTable()} {
+	for _, rows := range []table{r.buildEventTable(), r.buildStableTable(), r.buildExemptionTable(), r.buildPromiseTable()} {
 		if len(rows) == 1 {
 			continue
 		}

@@ -24,6 +24,8 @@ const (
 	ActionMoveSites    = "move_sites"
 	ActionMovePrefixes = "move_prefixes"
 	ActionDeleteSites  = "delete_sites"
+	ActionDenySites    = "deny_sites"
+	ActionRevokeSites  = "revoke_sites"
 )
 
 // Values of Event.PoP that the lab resolves from the traffic when the event starts.
@@ -119,7 +121,7 @@ func ParseEvent(text string) (Event, error) {
 
 // UsesAPI reports whether the event is a write through the API.
 func (e *Event) UsesAPI() bool {
-	return slices.Contains([]string{ActionDrain, ActionMoveSites, ActionMovePrefixes, ActionDeleteSites}, e.Action)
+	return slices.Contains([]string{ActionDrain, ActionMoveSites, ActionMovePrefixes, ActionDeleteSites, ActionDenySites, ActionRevokeSites}, e.Action)
 }
 
 // CountSelectedSites applies sites_percent to a PoP with siteCount sites. It rounds to the nearest
@@ -158,6 +160,8 @@ var (
 		ActionMoveSites:    siteActionSchema,
 		ActionMovePrefixes: siteActionSchema,
 		ActionDeleteSites:  siteActionSchema,
+		ActionDenySites:    siteActionSchema,
+		ActionRevokeSites:  siteActionSchema,
 	}
 )
 

@@ -58,6 +58,10 @@ func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, 
 		result.setActive = editSites(func(_ int, config *siteConfig, _ bool) { slices.Reverse(config.pops[:]) })
 	case scenario.ActionDeleteSites:
 		result.setActive = editSites(func(_ int, config *siteConfig, isActive bool) { config.isDeleted = isActive })
+	case scenario.ActionDenySites:
+		result.setActive = editSites(func(_ int, config *siteConfig, isActive bool) { config.isDenied = isActive })
+	case scenario.ActionRevokeSites:
+		result.setActive = editSites(func(_ int, config *siteConfig, isActive bool) { config.isRevoked = isActive })
 	case scenario.ActionMovePrefixes:
 		receivers := state.selectReceivers(fault.Sites)
 		result.setActive = editSites(func(site int, config *siteConfig, isActive bool) {

@@ -23,8 +23,8 @@ func (l *Lab) writeSites(ctx context.Context, sites []int, edit func(site int, c
 	defer l.siteWriteMutex.Unlock()
 	before := l.getSiteState()
 	after := before.withEdit(sites, edit)
-	operations, createdSites := before.listOperations(after)
-	identities, err := l.generateIdentities(ctx, createdSites)
+	operations, enrolledSites := before.listOperations(after)
+	identities, err := l.generateIdentities(ctx, enrolledSites)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (l *Lab) writeSites(ctx context.Context, sites []int, edit func(site int, c
 	if err != nil {
 		return err
 	}
-	return l.startEdges(ctx, createdSites)
+	return l.startEdges(ctx, enrolledSites)
 }
 
 // drain is the state of one drain event.

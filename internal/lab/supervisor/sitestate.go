@@ -21,11 +21,13 @@ type siteState struct {
 
 type siteConfig struct {
 	// pops holds the primary PoP, then the secondary.
-	pops      [2]int
-	isDeleted bool
+	pops                           [2]int
+	isDeleted, isDenied, isRevoked bool
 	// holder is the site whose object lists the prefixes that this site had at time 0.
 	holder int
 }
+
+func (c siteConfig) hasKey() bool { return !c.isDeleted && !c.isRevoked }
 
 func newSiteState(p *plan.Plan) siteState {
 	state := siteState{plan: p}
@@ -77,22 +79,52 @@ func (s siteState) findOwner(site int) int {
 	return evidence.NoSite
 }
 
-// listOperations returns the operations that lead from s to next, and the sites that they create.
-func (s siteState) listOperations(next siteState) (operations []*vasterlinev1.Operation, createdSites []int) {
-	before := s.buildObjects()
-	for site, after := range next.buildObjects() {
-		switch {
-		case proto.Equal(before[site], after):
-		case after == nil:
-			operations = append(operations, vasterlinev1.NewDelete(vasterlinev1.KindSite, before[site].GetName()))
-		default:
-			operations = append(operations, vasterlinev1.NewPut(after))
-			if before[site] == nil {
-				createdSites = append(createdSites, site)
-			}
+// buildPolicies returns the policy of each tenant, or nil for one that denies nothing.
+func (s siteState) buildPolicies() []*vasterlinev1.Policy {
+	policies := make([]*vasterlinev1.Policy, len(s.plan.Tenants))
+	for index, site := range s.plan.Sites {
+		if config := s.sites[index]; !config.isDenied || config.isDeleted {
+			continue
+		}
+		if tenant := s.plan.Tenants[site.Tenant].Name; policies[site.Tenant] == nil {
+			policies[site.Tenant] = &vasterlinev1.Policy{Name: tenant, Tenant: tenant, Rules: []*vasterlinev1.Rule{{Name: "deny-sites", Deny: true}}}
+		}
+		rule := policies[site.Tenant].GetRules()[0]
+		rule.DestinationSites = append(rule.DestinationSites, site.Name)
+	}
+	return policies
+}
+
+// listOperations returns the operations that lead from s to next, and the sites that need a new key.
+func (s siteState) listOperations(next siteState) (operations []*vasterlinev1.Operation, enrolledSites []int) {
+	operations = slices.Concat(diffObjects(s.buildObjects(), next.buildObjects()), diffObjects(s.buildPolicies(), next.buildPolicies()))
+	for site, after := range next.sites {
+		switch before := s.sites[site]; {
+		case after.hasKey() && !before.hasKey():
+			enrolledSites = append(enrolledSites, site)
+		case after.isRevoked && !after.isDeleted && before.hasKey():
+			operations = append(operations, vasterlinev1.NewSetIdentity(vasterlinev1.KindSite, s.plan.Sites[site].Name, nil))
 		}
 	}
-	return operations, createdSites
+	return operations, enrolledSites
+}
+
+// diffObjects returns the operations that turn each element of before into that of after. A nil
+// element is an object that does not exist.
+func diffObjects[B interface {
+	vasterlinev1.Body
+	proto.Message
+}](before, after []B) (operations []*vasterlinev1.Operation) {
+	for index, body := range after {
+		switch {
+		case proto.Equal(before[index], body):
+		case body == nil:
+			operations = append(operations, vasterlinev1.NewDelete(vasterlinev1.NewObject(before[index]).GetKindAndName()))
+		default:
+			operations = append(operations, vasterlinev1.NewPut(body))
+		}
+	}
+	return operations
 }
 
 // recordChanges adds the difference between s and next to timeline.
@@ -100,6 +132,10 @@ func (s siteState) recordChanges(next siteState, interval evidence.Interval, tim
 	for site, config := range next.sites {
 		if config.pops != s.sites[site].pops {
 			timeline.SiteMoves = append(timeline.SiteMoves, evidence.SiteMove{Site: site, PoPs: config.pops[:], Interval: interval})
+		}
+		if config.isDenied != s.sites[site].isDenied || config.isRevoked != s.sites[site].isRevoked {
+			restriction := evidence.Restriction{Site: site, IsDenied: config.isDenied, IsRevoked: config.isRevoked, Interval: interval}
+			timeline.Restrictions = append(timeline.Restrictions, restriction)
 		}
 		if owner := next.findOwner(site); owner != s.findOwner(site) {
 			timeline.OwnerChanges = append(timeline.OwnerChanges, evidence.OwnerChange{InitialOwner: site, Owner: owner, Interval: interval})

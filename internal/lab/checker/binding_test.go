@@ -1,0 +1,152 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vasterline.dev/vasterline/internal/lab/evidence"
+	"vasterline.dev/vasterline/internal/lab/report"
+	"vasterline.dev/vasterline/internal/lab/scenario"
+)
+
+var testWrite = newInterval(10, 10.1)
+
+// newMove moves the destination to site 3. The old owner gets the packets sent before gap.Start, and
+// the new owner those sent from gap.End on.
+func newMove(class string, gap evidence.Interval) *fixture {
+	f := newFixture()
+	f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: 2, Owner: 3, Interval: testWrite}}
+	f.addFlow(class, func(sendTime time.Duration) outcome {
+		var result outcome
+		if sendTime >= gap.End {
+			result = outcome{path: newPath(0, 0, 3), sites: []int{3}}
+		}
+		if sendTime < gap.Start {
+			result = outcome{path: newPath(0, 0, 2), sites: append(result.sites, 2)}
+		}
+		return result
+	})
+	return f
+}
+
+func TestMovedPrefix(t *testing.T) {
+	assert.Equal(t, 1500, newMove(scenario.ClassDefault, newInterval(11, 11)).checkRun(t).Packets.Delivered)
+	late, early := newMove(scenario.ClassDefault, newInterval(13, 13)), newMove(scenario.ClassDefault, newInterval(9.9, 9.9))
+	assert.Equal(t, 45, late.checkRun(t, report.NoMisdelivery).Packets.Misdelivered, "the old owner after the deadline")
+	assert.Equal(t, 3, early.checkRun(t, report.NoMisdelivery).Packets.Misdelivered, "the new owner before the request")
+}
+
+func TestChangeBindsEveryPoPWithARouteToIt(t *testing.T) {
+	const lateCount = 395 // sent from 12.1 s to 20 s
+	const partition = "{action: partition, pops: [p0, p2]}"
+	for name, test := range map[string]struct {
+		faults              []string
+		endSeconds          float64
+		expectedExemptCount int
+	}{
+		"through peers":              {[]string{partition}, 99, 0},
+		"through peers at 1.9% loss": {[]string{partition, "{action: set_paths, from: [p1, p3], loss_percent: 1.9}"}, 99, 0},
+		"only the egress":            {[]string{partition, "{action: set_paths, to: p0, one_way: true, down: true}"}, 99, 0},
+		"2 s after a partition":      {[]string{"{action: partition, pops: all}"}, 14, 195},
+		"not without a controller":   {[]string{"{action: partition, pops: all}"}, 99, lateCount},
+		"not at 2% loss":             {[]string{partition, "{action: set_paths, from: [p1, p3], loss_percent: 2}"}, 99, lateCount},
+		"not over a one-way route":   {[]string{partition, "{action: set_paths, from: [p1, p3], one_way: true, down: true}"}, 99, lateCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMove(scenario.ClassBulk, newInterval(20, 11))
+			f.addFault(t, newInterval(2, test.endSeconds), test.faults...)
+			var failures []report.Promise
+			if test.expectedExemptCount < lateCount {
+				failures = append(failures, report.NoMisdelivery)
+			}
+			result := f.checkRun(t, failures...)
+			assert.Equal(t, test.expectedExemptCount, result.Exemptions[report.UnreachableChange].Packets)
+			assert.Equal(t, lateCount-test.expectedExemptCount, result.Packets.Misdelivered)
+		})
+	}
+}
+
+func TestBoundPoPSpreadsAChangeWithoutAController(t *testing.T) {
+	for killSeconds, failures := range map[float64][]report.Promise{12: nil, 12.1: {report.NoMisdelivery}} {
+		f := newMove(scenario.ClassBulk, newInterval(20, 11))
+		f.addFault(t, newInterval(2, 15), "{action: partition, pops: [p0, p2]}", "{action: set_paths, from: [p1, p3], down: true}")
+		f.killNodes(newInterval(killSeconds, 99), evidence.RoleController, 0, 1, 2)
+		assert.Equal(t, 150*len(failures), f.checkRun(t, failures...).Packets.Misdelivered)
+	}
+}
+
+func TestResumedPoPMustNotMisdeliverItsQueue(t *testing.T) {
+	f := newFixture()
+	f.Run.Timeline.Restrictions = []evidence.Restriction{{Site: 2, IsDenied: true, Interval: testWrite}}
+	f.killNodes(newInterval(9, 15), evidence.RolePoP, 0, 2)
+	f.addFlow(scenario.ClassBulk, func(sendTime time.Duration) outcome {
+		if sendTime.Seconds() < 9 || newInterval(14.9, 15.1).Contains(sendTime) {
+			return outcome{path: newPath(0, 0, 2), queueDelay: 100 * time.Millisecond}
+		}
+		return outcome{}
+	})
+	assert.Equal(t, 10, f.checkRun(t, report.NoMisdelivery).Packets.Misdelivered)
+}
+
+func TestNewOwnerMustReceiveOnceTheChangeCouldReachItsPoPs(t *testing.T) {
+	cutOff := newMove(scenario.ClassDefault, newInterval(10.2, 20))
+	cutOff.addFault(t, newInterval(2, 18), "{action: partition, pops: [p0]}")
+	assert.Equal(t, 490, cutOff.checkRun(t, report.Recovery, report.HeadlessForwarding).Events[0].Classes[scenario.ClassDefault].LostPackets)
+
+	for endSeconds, failures := range map[float64][]report.Promise{20.9: nil, 21.1: {report.Recovery}} {
+		f := newMove(scenario.ClassDefault, newInterval(10.2, endSeconds))
+		f.addFault(t, newInterval(2, 18), "{action: partition, pops: all}")
+		assert.Equal(t, report.ExemptionCount{Flows: 1, Packets: 388}, f.checkRun(t, failures...).Exemptions[report.UnreachableChange])
+	}
+}
+
+func TestForbiddenFlowStopsAndResumes(t *testing.T) {
+	undo := newInterval(20, 20.1)
+	newDeletion := func(site int) evidence.Timeline {
+		return evidence.Timeline{OwnerChanges: []evidence.OwnerChange{
+			{InitialOwner: site, Owner: evidence.NoSite, Interval: testWrite}, {InitialOwner: site, Owner: site, Interval: undo},
+		}}
+	}
+	newRestriction := func(site int, isRevoked bool) evidence.Timeline {
+		return evidence.Timeline{Restrictions: []evidence.Restriction{
+			{Site: site, IsRevoked: isRevoked, IsDenied: !isRevoked, Interval: testWrite}, {Site: site, Interval: undo},
+		}}
+	}
+	for name, timeline := range map[string]evidence.Timeline{
+		"deleted source": newDeletion(0), "deleted destination": newDeletion(2),
+		"revoked source": newRestriction(0, true), "revoked destination": newRestriction(2, true), "denied destination": newRestriction(2, false),
+	} {
+		t.Run(name, func(t *testing.T) {
+			for gap, failures := range map[evidence.Interval][]report.Promise{
+				newInterval(12.1, 23):   nil,
+				newInterval(12.2, 23):   {report.NoMisdelivery},
+				newInterval(12.1, 19.9): {report.NoMisdelivery},
+				newInterval(12.1, 23.2): {report.Recovery},
+			} {
+				f := newFixture()
+				f.Run.Timeline = timeline
+				f.addDisturbedFlow(scenario.ClassVoice, gap, outcome{})
+				assert.Equal(t, 1, f.checkRun(t, failures...).Exemptions[report.ForbiddenFlow].Flows)
+			}
+		})
+	}
+
+	deniedSource := newFixture()
+	deniedSource.Run.Timeline = newRestriction(0, false)
+	deniedSource.addDisturbedFlow(scenario.ClassVoice, newInterval(12, 20), outcome{})
+	deniedSource.checkRun(t, report.Recovery)
+}
+
+func TestOnlyASecondDeliveryToOneSiteIsADuplicate(t *testing.T) {
+	for _, test := range []struct {
+		sites    []int
+		failures []report.Promise
+	}{{[]int{2, 3}, nil}, {[]int{2, 2}, []report.Promise{report.NoMisdelivery}}, {[]int{2, 3, 3}, []report.Promise{report.NoMisdelivery}}} {
+		f := newFixture()
+		f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: 2, Owner: 3, Interval: newInterval(29, 29.1)}}
+		f.addDisturbedFlow(scenario.ClassDefault, newInterval(29.1, 29.12), outcome{path: newPath(0, 0, 2), sites: test.sites})
+		assert.Len(t, test.failures, f.checkRun(t, test.failures...).Packets.Duplicated)
+	}
+}
