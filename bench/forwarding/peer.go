@@ -43,7 +43,7 @@ func newPeer(ctx context.Context, owner *shard, index int) *peer {
 		config.Addresses[provider] = mesh.Address{Remote: getTestedAddress(provider), LocalIndex: provider}
 		conn.addresses = append(conn.addresses, getPeerAddress(index, provider, len(owner.generator.shards)))
 	}
-	p.node = mesh.NewNode(mesh.Options{PrivateKey: getPrivateKey(name), Conns: []udpio.Conn{conn}, AdmitPeer: func(session.PublicKey) *mesh.Peer { return nil }})
+	p.node = mesh.NewNode(mesh.Options{PrivateKey: getPrivateKey(name), Conns: []udpio.Conn{conn}, AdmitPeer: func(session.PublicKey, wire.Uplink) *mesh.Peer { return nil }})
 	if role == mesh.RoleNeighbor {
 		p.Worker = p.node.AddWorker(mesh.BackboneHandler(p))
 	} else {

@@ -191,9 +191,9 @@ func (h *handshaker) acceptInitiation(message string) (*peerSession, drop.Reason
 	if err != nil {
 		return nil, drop.Forged
 	}
-	peer := h.node.findPeer(publicKey)
+	peer := h.node.findPeer(peerKey{publicKey, handshake.RemoteUplink()})
 	if peer == nil {
-		if peer = h.node.options.AdmitPeer(publicKey); peer == nil {
+		if peer = h.node.options.AdmitPeer(publicKey, handshake.RemoteUplink()); peer == nil {
 			return nil, drop.UnknownPeer
 		}
 	}

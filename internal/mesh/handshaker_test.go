@@ -15,7 +15,7 @@ import (
 func TestHandshakeBacklogDoesNotBlockForwarding(t *testing.T) {
 	sender, receiver := connectRecordingNodes(t, "192.0.2.1:7000")
 	node := receiver.worker.node
-	node.options.AdmitPeer = func(session.PublicKey) *Peer {
+	node.options.AdmitPeer = func(session.PublicKey, wire.Uplink) *Peer {
 		t.Error("the worker processed an initiation")
 		return nil
 	}

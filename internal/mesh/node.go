@@ -34,9 +34,9 @@ type Options struct {
 	PrivateKey *ecdh.PrivateKey
 	// Conns holds one connection per receiving worker. Run closes them.
 	Conns []udpio.Conn
-	// AdmitPeer is called when a key that is not a peer's has sent an authentic initiation. It
+	// AdmitPeer is called when a key and uplink without a peer have sent an authentic initiation. It
 	// returns a configured peer, or nil. A node without AdmitPeer answers no initiation.
-	AdmitPeer func(session.PublicKey) *Peer
+	AdmitPeer func(session.PublicKey, wire.Uplink) *Peer
 	// HandleForeignDatagram, if set, takes the datagrams of other protocols. It runs on a worker.
 	HandleForeignDatagram func(datagram []byte, source Address) drop.Reason
 	// FindPayloadKeys, if set, returns the session that opens a payload for this node, or nil. It lets
@@ -75,7 +75,7 @@ type Node struct {
 	coreCount int
 
 	peersMutex sync.Mutex
-	peers      map[session.PublicKey]*Peer
+	peers      map[peerKey]*Peer
 }
 
 // NewNode returns a node without peers or workers.
@@ -93,7 +93,7 @@ func NewNode(options Options) *Node {
 		startTime:   time.Now(),
 		clockOrigin: time.Hour + time.Duration(random.Uint32())*time.Microsecond,
 		sessions:    newSessionTable(),
-		peers:       map[session.PublicKey]*Peer{},
+		peers:       map[peerKey]*Peer{},
 	}
 	for _, conn := range options.Conns {
 		queue := &timerQueue{conn: conn}
@@ -135,10 +135,15 @@ func (n *Node) Run(ctx context.Context) error {
 // NewPeer returns a peer that becomes active with its first Configure. owner is the caller's own
 // state for it.
 func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer {
+	return n.NewUplinkPeer(publicKey, wire.Uplink{}, role, owner)
+}
+
+// NewUplinkPeer is NewPeer for either end of the link over one uplink of an edge.
+func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, role Role, owner any) *Peer {
 	peer := &Peer{
 		Owner:        owner,
 		node:         n,
-		publicKey:    publicKey,
+		peerKey:      peerKey{publicKey, uplink},
 		role:         role,
 		trainBucket:  uint16(n.random.Uint32()),
 		steeringByte: uint8(n.bootID + n.createdPeerCount.Add(1)),
@@ -155,14 +160,14 @@ func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer 
 func (n *Node) addPeer(peer *Peer) {
 	n.peersMutex.Lock()
 	defer n.peersMutex.Unlock()
-	n.peers[peer.publicKey] = peer
+	n.peers[peer.peerKey] = peer
 }
 
 // RemovePeer ends all sessions with peer.
 func (n *Node) RemovePeer(peer *Peer) {
 	n.peersMutex.Lock()
-	if n.peers[peer.publicKey] == peer {
-		delete(n.peers, peer.publicKey)
+	if n.peers[peer.peerKey] == peer {
+		delete(n.peers, peer.peerKey)
 	}
 	n.peersMutex.Unlock()
 
@@ -175,10 +180,10 @@ func (n *Node) RemovePeer(peer *Peer) {
 	peer.removeSessions(func(*peerSession) bool { return true })
 }
 
-func (n *Node) findPeer(publicKey session.PublicKey) *Peer {
+func (n *Node) findPeer(key peerKey) *Peer {
 	n.peersMutex.Lock()
 	defer n.peersMutex.Unlock()
-	return n.peers[publicKey]
+	return n.peers[key]
 }
 
 func (n *Node) listPeers() []*Peer {

@@ -51,13 +51,19 @@ type PeerConfig struct {
 	Addresses [wire.MaxProviders]Address
 }
 
+// peerKey identifies a peer within a node.
+type peerKey struct {
+	publicKey session.PublicKey
+	uplink    wire.Uplink
+}
+
 // Peer is another node. Its methods are safe for concurrent use.
 type Peer struct {
 	// Owner is the value given to NewPeer.
 	Owner any
 
+	peerKey
 	node        *Node
-	publicKey   session.PublicKey
 	role        Role
 	trainBucket uint16
 	// steeringByte starts the index of each of the peer's sessions. It selects the workers that
@@ -168,6 +174,9 @@ func (p *Peer) getOverhead(provider wire.ProviderID) int {
 
 // PublicKey returns the key that identifies the peer.
 func (p *Peer) PublicKey() session.PublicKey { return p.publicKey }
+
+// Uplink returns the uplink of the edge that the link crosses.
+func (p *Peer) Uplink() wire.Uplink { return p.uplink }
 
 // Selection returns the current choice of providers.
 func (p *Peer) Selection() link.Selection { return link.Selection(p.selection.Load()) }

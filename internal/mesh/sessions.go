@@ -78,7 +78,7 @@ func (p *Peer) newHello() session.Hello {
 		p.nextKeyID++
 		index := uint32(p.steeringByte)<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
 		if p.FindSession(p.nextKeyID) == nil && lookUp(table, table.byIndex, index) == nil && lookUp(table, table.initiators, index) == nil {
-			return session.Hello{Index: index, BootID: p.node.bootID}
+			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink}
 		}
 	}
 }

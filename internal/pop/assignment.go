@@ -9,6 +9,7 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -47,12 +48,14 @@ func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
 
 func (w *worker) sendAccessStatus(site *attachedSite) {
 	w.scratch = w.buildAccessStatus(site).Append(w.scratch[:0])
-	w.SendControl(site.peer, wire.RecordStatus, w.scratch)
+	for peer := range site.allPeers {
+		w.SendControl(peer, wire.RecordStatus, w.scratch)
+	}
 }
 
 // handleAssignmentRequest sends one chunk. The edge asks for each in turn, so the PoP retransmits
 // nothing.
-func (w *worker) handleAssignmentRequest(attached *attachedSite, encoded []byte) drop.Reason {
+func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
 	request, _, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
 	site := w.config.policy.Site(attached.id)
 	if !ok || site == nil {
@@ -68,7 +71,7 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, encoded []byte)
 	size := uint32(len(document.data))
 	offset := min(request.Offset, size)
 	chunk := wire.AssignmentChunk{Digest: document.digest, Checksum: document.checksum, Size: size, Offset: offset}
-	w.sendSiteMessage(attached, chunk, document.data[offset:min(offset+assignmentChunkSize, size)])
+	w.sendSiteMessage(peer, chunk, document.data[offset:min(offset+assignmentChunkSize, size)])
 	return drop.None
 }
 

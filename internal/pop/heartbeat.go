@@ -65,12 +65,12 @@ func (n *Node) takeHeartbeatSite(maxRoundTrip time.Duration) *mesh.Peer {
 	waiting := &n.heartbeats.waitingSites
 	for range 2 { // the rest of this round, and the next
 		for index, site := range *waiting {
-			if site.peer == nil || n.sites.find(site.id) != site {
+			if !site.hasEdge() || n.sites.find(site.id) != site {
 				continue
 			}
-			if paths, _ := site.peer.AppendMeasurements(nil); len(paths) > 0 && !slices.ContainsFunc(paths, isUnsuitable) {
+			if paths, _ := site.getPeer().AppendMeasurements(nil); len(paths) > 0 && !slices.ContainsFunc(paths, isUnsuitable) {
 				*waiting = (*waiting)[index+1:]
-				return site.peer
+				return site.getPeer()
 			}
 		}
 		*waiting = slices.Collect(n.sites.all)

@@ -12,7 +12,7 @@ import (
 
 // isSilent reports whether the site's edge has stopped acknowledging. s may be nil.
 func (s *attachedSite) isSilent() bool {
-	return s != nil && s.peer != nil && s.peer.Selection().IsSilent()
+	return s != nil && s.hasEdge() && s.getPeer().Selection().IsSilent()
 }
 
 // reportSilence asks the ingress of header to hedge, if header is that of an expedited packet.

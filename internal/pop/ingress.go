@@ -5,6 +5,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/session"
@@ -35,8 +36,8 @@ func getTreatment(service wire.Service, copyCount int) wire.Treatment {
 }
 
 // handleSitePacket is the ingress. The tenant comes from the session, never from the packet.
-func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reason {
-	record, reason := source.peer.AcceptPacket(value)
+func (w *worker) handleSitePacket(source *attachedSite, peer *mesh.Peer, value []byte) drop.Reason {
+	record, reason := peer.AcceptPacket(value)
 	if reason != drop.None {
 		return reason
 	}
@@ -70,7 +71,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 		hint.Treatment |= wire.TreatmentDiverted
 	}
 	if hint.Treatment != received && w.replies.allow(w.Now(), replyKey{replyFlowHint, uint32(source.id), packet.flowLabel}) {
-		w.sendSiteMessage(source, hint, nil)
+		w.sendSiteMessage(source.getPeer(), hint, nil)
 	}
 	if received&wire.TreatmentDiverted != 0 {
 		return drop.None

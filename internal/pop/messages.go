@@ -138,7 +138,7 @@ func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 }
 
 // sendSiteMessage sends message, followed by data, to an edge.
-func (w *worker) sendSiteMessage(site *attachedSite, message wire.Message, data []byte) {
+func (w *worker) sendSiteMessage(peer *mesh.Peer, message wire.Message, data []byte) {
 	w.scratch = append(wire.AppendMessage(w.scratch[:0], message), data...)
-	w.SendControl(site.peer, wire.RecordMessage, w.scratch)
+	w.SendControl(peer, wire.RecordMessage, w.scratch)
 }

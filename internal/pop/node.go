@@ -102,7 +102,7 @@ func New(options Options) (*Node, error) {
 		return nil, err
 	}
 	node.mesh = mesh.NewNode(mesh.Options{
-		PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment, AdmitPeer: node.admitSite,
+		PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment, AdmitPeer: node.admitUplink,
 		FindPayloadKeys: node.findPayloadKeys,
 		HandleForeignDatagram: func(datagram []byte, source mesh.Address) drop.Reason {
 			return node.routers.HandleDatagram(datagram, source)

@@ -107,7 +107,7 @@ func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, pa
 		}
 		return w.sendRouterPacket(site, untagged)
 	}
-	w.SendPacket(site.peer, treatment, packet)
+	w.SendPacket(site.getPeer(), treatment, packet)
 	return drop.None
 }
 

@@ -89,7 +89,7 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID, assigne
 // shouldDivert reports whether the source site's other PoP may reach a destination that this one does not.
 // That needs a split in the backbone between the two, or this PoP would have a route through the other.
 func (w *worker) shouldDivert(source *attachedSite, egress egressChoice, class *policy.Class) bool {
-	if egress.state > failover.Unconfirmed || source.peer == nil || !w.node.isReadyAt(w.Now()) {
+	if egress.state > failover.Unconfirmed || !source.hasEdge() || !w.node.isReadyAt(w.Now()) {
 		return false
 	}
 	return slices.ContainsFunc(w.config.policy.Site(source.id).PoPs, func(id wire.PoPID) bool {

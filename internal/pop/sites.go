@@ -15,8 +15,8 @@ import (
 // attachedSite is a site whose edge or WireGuard router has opened a session with this PoP.
 type attachedSite struct {
 	id wire.SiteID
-	// Exactly one of peer and tunnel is set.
-	peer         *mesh.Peer
+	// A site has either edges, which only edges.go accesses, or a tunnel.
+	edges        [wire.MaxEdges]mesh.UplinkSet
 	tunnel       *wireguard.Tunnel
 	lastPacketAt atomic.Int64
 	// hedges is for a router. An edge has its own.
@@ -36,7 +36,7 @@ func (s *attachedSite) getQuality() link.Quality {
 	if s.tunnel != nil {
 		return s.tunnel.GetQuality()
 	}
-	selection := s.peer.Selection()
+	selection := s.getPeer().Selection()
 	if selection.Quality() == link.Recovering && !selection.IsPeerRecovering() {
 		return link.Avoided
 	}
@@ -47,7 +47,7 @@ func (s *attachedSite) getPublicKey() session.PublicKey {
 	if s.tunnel != nil {
 		return s.tunnel.PublicKey
 	}
-	return s.peer.PublicKey()
+	return s.getPeer().PublicKey()
 }
 
 // siteTable finds an attached site without a lock. Each bucket is copied on write, under
@@ -95,23 +95,6 @@ func (t *siteTable) all(yield func(*attachedSite) bool) {
 	}
 }
 
-// admitSite accepts the edge of any site, not only of those assigned here: an edge that was
-// offline while its site moved learns its new PoPs from the old ones.
-func (n *Node) admitSite(publicKey session.PublicKey) *mesh.Peer {
-	n.configMutex.Lock()
-	defer n.configMutex.Unlock()
-	current := n.snapshot.Load()
-	site := current.policy.SiteByKey(publicKey)
-	if site == nil {
-		return nil
-	}
-	attached := &attachedSite{id: site.ID}
-	attached.peer = n.mesh.NewPeer(publicKey, mesh.RoleSite, attached)
-	n.attachSite(attached, site)
-	attached.peer.Configure(&current.ports)
-	return attached.peer
-}
-
 // attachSite replaces any session that the site's key has in the other protocol.
 func (n *Node) attachSite(attached *attachedSite, site *policy.Site) {
 	if previous := n.sites.find(site.ID); previous != nil {
@@ -127,8 +110,8 @@ func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
 		n.detachSite(attached)
 	} else {
 		attached.configureRates(site)
-		if attached.peer != nil {
-			attached.peer.Configure(&current.ports)
+		for peer := range attached.allPeers {
+			peer.Configure(&current.ports)
 		}
 	}
 }
@@ -137,7 +120,8 @@ func (n *Node) detachSite(attached *attachedSite) {
 	n.sites.remove(attached)
 	if attached.tunnel != nil {
 		attached.tunnel.Close()
-	} else {
-		n.mesh.RemovePeer(attached.peer)
+	}
+	for peer := range attached.allPeers {
+		n.mesh.RemovePeer(peer)
 	}
 }

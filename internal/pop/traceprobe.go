@@ -137,8 +137,8 @@ func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.T
 		provider, _ := w.config.findProvider(site.tunnel.GetLocalIndex())
 		return wire.TracedPath{Provider: provider, Quality: uint8(site.getQuality())}
 	}
-	path := describeSelection(site.peer.Selection(), wire.AnyProvider, copyNumber)
-	measurements, _ := site.peer.AppendMeasurements(nil)
+	path := describeSelection(site.getPeer().Selection(), wire.AnyProvider, copyNumber)
+	measurements, _ := site.getPeer().AppendMeasurements(nil)
 	for _, measurement := range measurements {
 		if measurement.Provider == path.Provider {
 			path.RoundTripMicros = uint32(measurement.RoundTrip.Microseconds())

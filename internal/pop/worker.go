@@ -96,9 +96,9 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 	case *attachedSite:
 		switch recordType {
 		case wire.RecordPacket:
-			return w.handleSitePacket(sender, value)
+			return w.handleSitePacket(sender, peer, value)
 		case wire.RecordMessage:
-			return w.handleAssignmentRequest(sender, value)
+			return w.handleAssignmentRequest(sender, peer, value)
 		}
 	}
 	return drop.WrongRole
@@ -106,8 +106,11 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 
 // HandleLinkChange implements mesh.Handler.
 func (w *worker) HandleLinkChange(peer *mesh.Peer) {
-	if site, ok := peer.Owner.(*attachedSite); ok && site.getQuality() == link.Down {
-		w.announceSiteFailure(site)
+	if site, ok := peer.Owner.(*attachedSite); ok {
+		site.rankUplinks()
+		if site.getQuality() == link.Down {
+			w.announceSiteFailure(site)
+		}
 	}
 	changed, ok := peer.Owner.(*neighbor)
 	if !ok {
@@ -118,9 +121,7 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 	if wasReady && !w.node.isReadyAt(w.Now()) {
 		w.config = w.node.snapshot.Load()
 		for site := range w.node.sites.all {
-			if site.peer != nil {
-				w.sendAccessStatus(site)
-			}
+			w.sendAccessStatus(site)
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (w *worker) HandleIdleSite(peer *mesh.Peer) {
 	// A worker must not wait for a large configuration update. The call repeats on the next tick.
 	if w.node.configMutex.TryLock() {
 		defer w.node.configMutex.Unlock()
-		w.node.detachSite(peer.Owner.(*attachedSite))
+		w.node.detachUplink(peer)
 	}
 }
 

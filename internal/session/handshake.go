@@ -12,7 +12,7 @@ import (
 
 const (
 	keySize   = 32
-	helloSize = 8
+	helloSize = 9
 
 	// InitiationSize covers the type, the ephemeral key, the sealed static key and Hello, and a MAC.
 	InitiationSize = 1 + keySize + keySize + wire.TagSize + helloSize + wire.TagSize + macSize
@@ -33,10 +33,11 @@ type Hello struct {
 	Index uint32
 	// BootID changes when the sender restarts, and with it the origin of the sender's clock.
 	BootID uint32
+	Uplink wire.Uplink
 }
 
 func (h Hello) encode() []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID), h.Uplink.Encode())
 }
 
 // Handshake is one side of an unfinished handshake. It is not safe for concurrent use.
@@ -82,6 +83,9 @@ func ReadInitiation(privateKey *ecdh.PrivateKey, initiation []byte) (*Handshake,
 	return handshake, PublicKey(handshake.state.PeerStatic()), nil
 }
 
+// RemoteUplink returns the uplink in the Hello that has been read.
+func (h *Handshake) RemoteUplink() wire.Uplink { return h.remote.Uplink }
+
 // Respond finishes the responder's side and returns the response to send.
 func (h *Handshake) Respond(local Hello) (*Session, []byte, error) {
 	h.local = local
@@ -119,7 +123,7 @@ func (h *Handshake) readMessage(message []byte) (initiator, responder *noise.Cip
 	if err != nil {
 		return nil, nil, ErrForged
 	}
-	h.remote = Hello{Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:])}
+	h.remote = Hello{Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:]), Uplink: wire.ParseUplink(hello[8])}
 	return initiator, responder, nil
 }
 

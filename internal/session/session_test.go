@@ -23,14 +23,14 @@ var (
 func getPublicKey(key *ecdh.PrivateKey) PublicKey { return PublicKey(key.PublicKey().Bytes()) }
 
 func establishSessions(t *testing.T) (initiator, responder *Session) {
-	initiating, initiation, err := Initiate(initiatorKey, getPublicKey(responderKey), Hello{1, 2})
+	initiating, initiation, err := Initiate(initiatorKey, getPublicKey(responderKey), Hello{Index: 1, BootID: 2, Uplink: wire.Uplink{Index: 3, IsMetered: true}})
 	require.NoError(t, err)
 	require.True(t, VerifyMAC(initiation, getPublicKey(responderKey)))
 	require.False(t, VerifyMAC(initiation, getPublicKey(initiatorKey)))
 	responding, publicKey, err := ReadInitiation(responderKey, initiation)
 	require.NoError(t, err)
 	require.Equal(t, getPublicKey(initiatorKey), publicKey)
-	responder, response, err := responding.Respond(Hello{3, 4})
+	responder, response, err := responding.Respond(Hello{Index: 3, BootID: 4})
 	require.NoError(t, err)
 	require.Less(t, len(response), len(initiation))
 	for _, fill := range []byte{0, 9} { // 0 makes the ephemeral key a low-order point.
@@ -39,7 +39,7 @@ func establishSessions(t *testing.T) (initiator, responder *Session) {
 	}
 	initiator, err = initiating.ReadResponse(response)
 	require.NoError(t, err)
-	require.Equal(t, [2]Hello{{1, 2}, {3, 4}}, [2]Hello{responder.Remote, initiator.Remote})
+	require.Equal(t, [2]Hello{{Index: 1, BootID: 2, Uplink: wire.Uplink{Index: 3, IsMetered: true}}, {Index: 3, BootID: 4}}, [2]Hello{responder.Remote, initiator.Remote})
 	return initiator, responder
 }
 
