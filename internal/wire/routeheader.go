@@ -40,7 +40,8 @@ const (
 	routeKeyOffset      = 15
 	routeLaneOffset     = 16
 	routeCounterOffset  = 17
-	routeSegmentsOffset = 23
+	routeMembersOffset  = 23 // ingress member (4 bits), egress member (4)
+	routeSegmentsOffset = 24
 
 	// MaxRouteHeaderSize is the size of a route header with MaxSegments PoPs.
 	MaxRouteHeaderSize = routeSegmentsOffset + 2*MaxSegments
@@ -67,6 +68,8 @@ type Stamp struct {
 	Service   Service
 	// Copy is 1 for the second copy of a packet and otherwise 0.
 	Copy uint8
+	// The payload is sealed between these members of the first and the last PoP.
+	IngressMember, EgressMember MemberIndex
 }
 
 // Encode writes a route header addressed to the second PoP of the list, and returns it.
@@ -79,6 +82,7 @@ func (s *Stamp) Encode(buffer []byte) RouteHeader {
 	binary.BigEndian.PutUint64(header[routeEpochOffset:], uint64(s.Epoch))
 	binary.BigEndian.PutUint32(header[routeFlowOffset:], s.FlowLabel)
 	header.SetPayloadID(PayloadID{})
+	header[routeMembersOffset] = byte(s.IngressMember<<4 | s.EgressMember)
 	for index, segment := range s.Segments[:segmentCount] {
 		binary.BigEndian.PutUint16(header[RouteHeaderSize(index):], uint16(segment))
 	}
@@ -86,7 +90,7 @@ func (s *Stamp) Encode(buffer []byte) RouteHeader {
 }
 
 // PayloadID selects the key and nonce of a sealed payload. Together with the ingress and egress
-// PoPs it identifies a packet; both copies of a packet have the same PayloadID.
+// members it identifies a packet; both copies of a packet have the same PayloadID.
 type PayloadID struct {
 	Counter uint64
 	// Key is the low byte of the egress PoP's session index.
@@ -146,6 +150,16 @@ func (h RouteHeader) Epoch() Epoch { return Epoch(binary.BigEndian.Uint64(h[rout
 
 // FlowLabel returns the hash of the packet's source site and 5-tuple.
 func (h RouteHeader) FlowLabel() uint32 { return binary.BigEndian.Uint32(h[routeFlowOffset:]) }
+
+// Ingress returns the member that has sealed the payload.
+func (h RouteHeader) Ingress() MemberID {
+	return MemberID{h.Segment(0).PoP(), MemberIndex(h[routeMembersOffset] >> 4)}
+}
+
+// Egress returns the member that can open the payload.
+func (h RouteHeader) Egress() MemberID {
+	return MemberID{h.Segment(h.SegmentCount() - 1).PoP(), MemberIndex(h[routeMembersOffset] % MaxMembers)}
+}
 
 // Segment returns the segment at index.
 func (h RouteHeader) Segment(index int) Segment {

@@ -9,6 +9,7 @@ import (
 )
 
 var sampleStamp = Stamp{
+	IngressMember: 3, EgressMember: 15,
 	Epoch:     NewEpoch(3, 70_000, 9),
 	Segments:  SegmentList{NewSegment(1, AnyProvider), NewSegment(MaxPoPID, 2), NewSegment(7, 0), NewSegment(8, 7)},
 	FlowLabel: 0xdeadbeef,
@@ -41,7 +42,7 @@ func TestRouteHeaderRoundTrip(t *testing.T) {
 	encoded.SetPayloadID(id)
 	header, payload, ok := ParseRouteHeader(append(encoded, "payload"...))
 	require.True(t, ok)
-	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy()})
+	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy(), header.Ingress().Index, header.Egress().Index})
 	assert.Equal(t, id, header.PayloadID())
 	assert.Equal(t, "payload", string(payload))
 	assert.Equal(t, "1 -2-> 4095 -0-> 7 -7-> 8", header.Segments().String())

@@ -16,7 +16,7 @@ import (
 
 // These values are from docs/protocol.md.
 const (
-	datagramHeaderLength, tagLength, routeHeaderLength = 16, 16, 23
+	datagramHeaderLength, tagLength, routeHeaderLength = 16, 16, 24
 	recordPadding, recordHead, recordRouted            = 0, 1, 4
 	serviceBulk, serviceExpedited                      = 0, 2
 	versionAndDataType                                 = 2<<2 | 3
@@ -61,9 +61,11 @@ func recordCapture(c clock, arguments []string) (*record, error) {
 	}
 	state := newCapture(sampleInterval)
 	for _, object := range pops {
-		for _, port := range object.GetPop().Ports {
-			address := netip.MustParseAddrPort(port.Address)
-			state.popByAddress[address], state.isPoPHost[address.Addr()] = int(object.GetPop().Id), true
+		for _, member := range object.GetPop().ListMembers() {
+			for _, text := range member.Addresses {
+				address := netip.MustParseAddrPort(text)
+				state.popByAddress[address], state.isPoPHost[address.Addr()] = int(object.GetPop().Id), true
+			}
 		}
 	}
 	if err := state.readPackets(c); err != nil {

@@ -114,9 +114,9 @@ func TestReceiverDetectsEveryChangedByte(t *testing.T) {
 // buildTrainPacket returns an IP packet with two datagrams: a routed record, and the head of one.
 func buildTrainPacket() []byte {
 	header, tag := []byte{0x2c, 0, 1, 2, 3, 4, 15: 0}, make([]byte, tagLength)
-	routed := []byte{recordRouted << 3, 27, 1, 1 << 5, 12: 7, 26: 1 << 4, 28: 2 << 4}
+	routed := []byte{recordRouted << 3, 28, 1, 1 << 5, 12: 7, 27: 1 << 4, 29: 2 << 4}
 	return slices.Concat([]byte{0x45, 9: 17, 12: 127, 0, 0, 1, 127, 0, 0, 2, 0, 9, 0, 9, 27: 0},
-		header, routed, tag, header, []byte{recordHead << 3, 29}, routed, tag)
+		header, routed, tag, header, []byte{recordHead << 3, 30}, routed, tag)
 }
 
 func capturePacket(packet []byte) *capture {
