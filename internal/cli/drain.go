@@ -18,33 +18,43 @@ func formatDrainTarget(pop, provider string) string {
 }
 
 func newDrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "drain NAME", Short: "Move traffic off a PoP or port, and wait until it is safe to stop", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "drain NAME[/MEMBER]", Short: "Move traffic off a PoP, member or port, and wait until it is safe to stop", Args: cobra.ExactArgs(1)}
 	provider := command.Flags().String("provider", "", "drain only the port on this provider")
 	return newMaintenanceCommand(command, func(_ context.Context, call *apiCall) (*maintenanceStep, error) {
 		name := call.arguments[0]
+		popName, _, _ := vasterlinev1.ParseNodeName(name)
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, true),
-			query:     &vasterlinev1.GetNetworkStatusRequest{Pop: name},
+			query:     &vasterlinev1.GetNetworkStatusRequest{Pop: popName},
 			describePending: func(status *vasterlinev1.GetNetworkStatusResponse, _ *rolloutTarget) string {
-				return describeDrain(status.Pops[0], *provider)
+				return describeDrain(status.Pops[0], name, *provider)
 			},
 			completionMessage: formatDrainTarget(name, *provider) + " is drained and safe to stop",
 		}, nil
 	})
 }
 
-func describeDrain(pop *vasterlinev1.PopStatus, provider string) string {
+func describeDrain(pop *vasterlinev1.PopStatus, name, provider string) string {
 	drain, traffic := pop.Drain, fmt.Sprintf(", %d packets/s", pop.CustomerPacketsPerSecond)
 	for _, port := range pop.Ports {
 		if port.Provider == provider {
 			drain, traffic = port.Drain, ""
 		}
 	}
+	if _, index, isMember := vasterlinev1.ParseNodeName(name); isMember {
+		member := findMemberStatus(pop, index)
+		if member == nil {
+			return ""
+		}
+		drain, traffic = member.Drain, fmt.Sprintf(", %d packets/s", member.CustomerPacketsPerSecond)
+	}
 	switch {
 	case drain == nil:
 		return "the current routes do not include the drain"
 	case drain.SafeToStop:
 		return ""
+	case len(drain.StrandedSites) > 0:
+		return "stopping would cut off the WireGuard sites " + abbreviateList(drain.StrandedSites, 20) + "; give each another endpoint"
 	case drain.PendingPopCount == 0 && drain.RouteCount == 0:
 		return "sites are leaving" + traffic
 	}
@@ -52,17 +62,18 @@ func describeDrain(pop *vasterlinev1.PopStatus, provider string) string {
 }
 
 func newUndrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "undrain NAME", Short: "Return a PoP or port to service", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "undrain NAME[/MEMBER]", Short: "Return a PoP, member or port to service", Args: cobra.ExactArgs(1)}
 	provider := command.Flags().String("provider", "", "undrain only the port on this provider")
 	return newMaintenanceCommand(command, func(ctx context.Context, call *apiCall) (*maintenanceStep, error) {
 		name := call.arguments[0]
-		object, err := call.Get(ctx, vasterlinev1.KindPop, name)
+		popName, _, _ := vasterlinev1.ParseNodeName(name)
+		object, err := call.Get(ctx, vasterlinev1.KindPop, popName)
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, false),
 			query:     &vasterlinev1.GetNetworkStatusRequest{},
 			describePending: func(status *vasterlinev1.GetNetworkStatusResponse, target *rolloutTarget) string {
-				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == name && target.isPoPReady(pop, status) }
-				if object.GetIdentity() != nil && !slices.ContainsFunc(status.Pops, isReady) {
+				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == popName && target.isPoPReady(pop, status) }
+				if object.GetPop().HasJoined() && !slices.ContainsFunc(status.Pops, isReady) || slices.Contains(listInactiveMembers(status), name) {
 					return "pop " + name + " is not up with the current routes"
 				}
 				return ""

@@ -104,7 +104,7 @@ func buildObjectRow(object *vasterlinev1.Object) []any {
 		for _, port := range body.Ports {
 			ports = append(ports, port.Provider+map[bool]string{true: "(drained)"}[port.Drained])
 		}
-		return []any{body.Name, body.Id, body.Identity != nil, body.Drained, ports}
+		return []any{body.Name, body.Id, body.HasJoined(), body.Drained, ports}
 	case *vasterlinev1.Class:
 		return []any{body.Name, body.Id, strings.ToLower(body.Objective.String()), body.Priority, body.Copies}
 	case *vasterlinev1.Tenant:

@@ -14,5 +14,5 @@ func newPoPCommand() *cobra.Command {
 			return daemon.JoinPoP(command.Context(), token, configPath, &config)
 		})
 	return newCommandGroup("pop", "Join, run and drain points of presence",
-		join, newRunCommand("pop", &nodeconfig.PoP{}, daemon.RunPoP), newDrainCommand(), newUndrainCommand())
+		join, newRunCommand("pop", &nodeconfig.PoP{}, daemon.RunPoP), newAddMemberCommand(), newDrainCommand(), newUndrainCommand())
 }

@@ -48,7 +48,7 @@ func (c *apiCall) printStatus(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(map[string]protoJSON{"cluster": {cluster}, "network": {network}},
-		formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network))
+		formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network)+formatMembers(network))
 }
 
 // describeUnreadyNodes sets a zero target to the current revision.
@@ -71,10 +71,11 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context, target *rolloutTarge
 		isReady[pop.Name] = target.isPoPReady(pop, network)
 	}
 	for _, object := range pops {
-		if pop := object.GetPop(); pop.Identity != nil && !isReady[pop.Name] {
+		if pop := object.GetPop(); pop.HasJoined() && !isReady[pop.Name] {
 			names = append(names, pop.Name)
 		}
 	}
+	names = append(names, listInactiveMembers(network)...)
 	if len(names) == 0 {
 		return "", nil
 	}

@@ -86,7 +86,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 		return port.Provider == provider || provider == "" && !port.Drained
 	})
 	switch {
-	case pop.Identity == nil:
+	case !pop.HasJoined():
 		return "", fmt.Errorf("pop %q has not joined, so it has no public key", pop.Name)
 	case portIndex < 0 && provider == "":
 		return "", fmt.Errorf("every port of pop %q is drained; select one with --provider", pop.Name)
@@ -94,12 +94,14 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 		return "", fmt.Errorf("pop %q has no port on provider %q", pop.Name, provider)
 	}
 	routes, err := c.listTenantRoutes(ctx, site)
-	port, publicKey := pop.Ports[portIndex], pop.Identity.WireguardPublicKey
+	members := pop.ListJoinedMembers()
+	member := members[max(slices.IndexFunc(members, func(member *vasterlinev1.Member) bool { return !member.Drained }), 0)]
+	port, publicKey := pop.Ports[portIndex], member.Identity.WireguardPublicKey
 	if len(publicKey) == 0 {
-		publicKey = pop.Identity.PublicKey
+		publicKey = member.Identity.PublicKey
 	}
 	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, wireguard.MTU, base64.StdEncoding.EncodeToString(publicKey),
-		port.Address, strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
+		member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 
 // listTenantRoutes returns the prefixes of the other sites of site's tenant.

@@ -128,6 +128,61 @@ func (PopStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{2, 0}
 }
 
+type MemberStatus_State int32
+
+const (
+	// Sends no reports, and may be running.
+	MemberStatus_UNKNOWN MemberStatus_State = 0
+	// Sends no reports, and the designated member does not reach it.
+	MemberStatus_DOWN MemberStatus_State = 1
+	// Asks for no traffic, because it has just started or has fewer working ports than another member.
+	MemberStatus_STANDBY MemberStatus_State = 2
+	MemberStatus_ACTIVE  MemberStatus_State = 3
+)
+
+// Enum value maps for MemberStatus_State.
+var (
+	MemberStatus_State_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "DOWN",
+		2: "STANDBY",
+		3: "ACTIVE",
+	}
+	MemberStatus_State_value = map[string]int32{
+		"UNKNOWN": 0,
+		"DOWN":    1,
+		"STANDBY": 2,
+		"ACTIVE":  3,
+	}
+)
+
+func (x MemberStatus_State) Enum() *MemberStatus_State {
+	p := new(MemberStatus_State)
+	*p = x
+	return p
+}
+
+func (x MemberStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MemberStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_vasterline_v1_network_service_proto_enumTypes[2].Descriptor()
+}
+
+func (MemberStatus_State) Type() protoreflect.EnumType {
+	return &file_vasterline_v1_network_service_proto_enumTypes[2]
+}
+
+func (x MemberStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MemberStatus_State.Descriptor instead.
+func (MemberStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type TraceResponse_Outcome int32
 
 const (
@@ -177,11 +232,11 @@ func (x TraceResponse_Outcome) String() string {
 }
 
 func (TraceResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[2].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[3].Descriptor()
 }
 
 func (TraceResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[2]
+	return &file_vasterline_v1_network_service_proto_enumTypes[3]
 }
 
 func (x TraceResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -190,7 +245,7 @@ func (x TraceResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TraceResponse_Outcome.Descriptor instead.
 func (TraceResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{18, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type NetworkEvent_Kind int32
@@ -238,11 +293,11 @@ func (x NetworkEvent_Kind) String() string {
 }
 
 func (NetworkEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[3].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[4].Descriptor()
 }
 
 func (NetworkEvent_Kind) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[3]
+	return &file_vasterline_v1_network_service_proto_enumTypes[4]
 }
 
 func (x NetworkEvent_Kind) Number() protoreflect.EnumNumber {
@@ -251,7 +306,7 @@ func (x NetworkEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NetworkEvent_Kind.Descriptor instead.
 func (NetworkEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{24, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type GetNetworkStatusRequest struct {
@@ -455,9 +510,13 @@ type PopStatus struct {
 	HasCurrentRevision       bool                   `protobuf:"varint,12,opt,name=has_current_revision,json=hasCurrentRevision,proto3" json:"has_current_revision,omitempty"`
 	Ports                    []*PortStatus          `protobuf:"bytes,13,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Absent unless the PoP is drained.
-	Drain         *DrainProgress `protobuf:"bytes,14,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drain *DrainProgress `protobuf:"bytes,14,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The joined members. Empty for a PoP that declares none.
+	Members []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
+	// Says why the PoP could not absorb the loss of one member. Empty if it could.
+	CapacityWarning string `protobuf:"bytes,21,opt,name=capacity_warning,json=capacityWarning,proto3" json:"capacity_warning,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopStatus) Reset() {
@@ -588,6 +647,123 @@ func (x *PopStatus) GetDrain() *DrainProgress {
 	return nil
 }
 
+func (x *PopStatus) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *PopStatus) GetCapacityWarning() string {
+	if x != nil {
+		return x.CapacityWarning
+	}
+	return ""
+}
+
+type MemberStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	State      MemberStatus_State     `protobuf:"varint,2,opt,name=state,proto3,enum=vasterline.v1.MemberStatus_State" json:"state,omitempty"`
+	ReportTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=report_time,json=reportTime,proto3" json:"report_time,omitempty"`
+	// It probes the PoP's idle paths.
+	IsDesignated bool `protobuf:"varint,4,opt,name=is_designated,json=isDesignated,proto3" json:"is_designated,omitempty"`
+	// Its share of sites and transit flows, relative to the other members.
+	Weight                   uint32  `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	CustomerPacketsPerSecond uint64  `protobuf:"varint,6,opt,name=customer_packets_per_second,json=customerPacketsPerSecond,proto3" json:"customer_packets_per_second,omitempty"`
+	MaxPacketsPerSecond      float64 `protobuf:"fixed64,7,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	// Absent unless the member is drained.
+	Drain         *DrainProgress `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MemberStatus) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetState() MemberStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return MemberStatus_UNKNOWN
+}
+
+func (x *MemberStatus) GetReportTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReportTime
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetIsDesignated() bool {
+	if x != nil {
+		return x.IsDesignated
+	}
+	return false
+}
+
+func (x *MemberStatus) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetCustomerPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.CustomerPacketsPerSecond
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetMaxPacketsPerSecond() float64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetDrain() *DrainProgress {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
 type PortStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
@@ -603,7 +779,7 @@ type PortStatus struct {
 
 func (x *PortStatus) Reset() {
 	*x = PortStatus{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +791,7 @@ func (x *PortStatus) String() string {
 func (*PortStatus) ProtoMessage() {}
 
 func (x *PortStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +804,7 @@ func (x *PortStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortStatus.ProtoReflect.Descriptor instead.
 func (*PortStatus) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PortStatus) GetProvider() string {
@@ -678,7 +854,7 @@ type Utilization struct {
 
 func (x *Utilization) Reset() {
 	*x = Utilization{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +866,7 @@ func (x *Utilization) String() string {
 func (*Utilization) ProtoMessage() {}
 
 func (x *Utilization) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +879,7 @@ func (x *Utilization) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Utilization.ProtoReflect.Descriptor instead.
 func (*Utilization) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Utilization) GetRateMbps() float64 {
@@ -726,15 +902,17 @@ type DrainProgress struct {
 	RouteCount uint32 `protobuf:"varint,1,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
 	// Running PoPs that have not yet installed the revision or the routes of the drain.
 	PendingPopCount uint32 `protobuf:"varint,2,opt,name=pending_pop_count,json=pendingPopCount,proto3" json:"pending_pop_count,omitempty"`
-	// Both counts are 0 and, for a PoP, so is customer_packets_per_second.
-	SafeToStop    bool `protobuf:"varint,3,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	// Both counts are 0, no site is stranded and, for a PoP or member, customer_packets_per_second is 0.
+	SafeToStop bool `protobuf:"varint,3,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	// Names of the WireGuard sites that stopping would cut off.
+	StrandedSites []string `protobuf:"bytes,4,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +924,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +937,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainProgress) GetRouteCount() uint32 {
@@ -783,6 +961,13 @@ func (x *DrainProgress) GetSafeToStop() bool {
 	return false
 }
 
+func (x *DrainProgress) GetStrandedSites() []string {
+	if x != nil {
+		return x.StrandedSites
+	}
+	return nil
+}
+
 type ListPathsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Limits the response to one provider.
@@ -793,7 +978,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +990,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1003,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListPathsRequest) GetProvider() string {
@@ -839,7 +1024,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1036,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1049,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPathsResponse) GetPops() []string {
@@ -898,7 +1083,7 @@ type PathMatrix struct {
 
 func (x *PathMatrix) Reset() {
 	*x = PathMatrix{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1095,7 @@ func (x *PathMatrix) String() string {
 func (*PathMatrix) ProtoMessage() {}
 
 func (x *PathMatrix) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1108,7 @@ func (x *PathMatrix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMatrix.ProtoReflect.Descriptor instead.
 func (*PathMatrix) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathMatrix) GetProvider() string {
@@ -966,7 +1151,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1163,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1176,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRoutesRequest) GetIngress() string {
@@ -1025,7 +1210,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1222,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1235,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRoutesResponse) GetEpoch() string {
@@ -1082,7 +1267,7 @@ type ClassRoutes struct {
 
 func (x *ClassRoutes) Reset() {
 	*x = ClassRoutes{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1279,7 @@ func (x *ClassRoutes) String() string {
 func (*ClassRoutes) ProtoMessage() {}
 
 func (x *ClassRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1292,7 @@ func (x *ClassRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassRoutes.ProtoReflect.Descriptor instead.
 func (*ClassRoutes) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{11}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClassRoutes) GetClass() string {
@@ -1157,7 +1342,7 @@ type PlannedRoute struct {
 
 func (x *PlannedRoute) Reset() {
 	*x = PlannedRoute{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1354,7 @@ func (x *PlannedRoute) String() string {
 func (*PlannedRoute) ProtoMessage() {}
 
 func (x *PlannedRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1367,7 @@ func (x *PlannedRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedRoute.ProtoReflect.Descriptor instead.
 func (*PlannedRoute) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{12}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlannedRoute) GetRoute() *RouteDetail {
@@ -1224,7 +1409,7 @@ type RouteDetail struct {
 
 func (x *RouteDetail) Reset() {
 	*x = RouteDetail{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1421,7 @@ func (x *RouteDetail) String() string {
 func (*RouteDetail) ProtoMessage() {}
 
 func (x *RouteDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1434,7 @@ func (x *RouteDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteDetail.ProtoReflect.Descriptor instead.
 func (*RouteDetail) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{13}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RouteDetail) GetHops() []*RouteHop {
@@ -1288,7 +1473,7 @@ type RouteHop struct {
 
 func (x *RouteHop) Reset() {
 	*x = RouteHop{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1485,7 @@ func (x *RouteHop) String() string {
 func (*RouteHop) ProtoMessage() {}
 
 func (x *RouteHop) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1498,7 @@ func (x *RouteHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteHop.ProtoReflect.Descriptor instead.
 func (*RouteHop) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{14}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RouteHop) GetFrom() string {
@@ -1369,7 +1554,7 @@ type ExplainRouteRequest struct {
 
 func (x *ExplainRouteRequest) Reset() {
 	*x = ExplainRouteRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1566,7 @@ func (x *ExplainRouteRequest) String() string {
 func (*ExplainRouteRequest) ProtoMessage() {}
 
 func (x *ExplainRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1579,7 @@ func (x *ExplainRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRouteRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRouteRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{15}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainRouteRequest) GetIngress() string {
@@ -1434,7 +1619,7 @@ type ExplainRouteResponse struct {
 
 func (x *ExplainRouteResponse) Reset() {
 	*x = ExplainRouteResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1631,7 @@ func (x *ExplainRouteResponse) String() string {
 func (*ExplainRouteResponse) ProtoMessage() {}
 
 func (x *ExplainRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1644,7 @@ func (x *ExplainRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRouteResponse.ProtoReflect.Descriptor instead.
 func (*ExplainRouteResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{16}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainRouteResponse) GetEpoch() string {
@@ -1515,7 +1700,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1712,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1725,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{17}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TraceRequest) GetSite() string {
@@ -1603,6 +1788,9 @@ type TraceResponse struct {
 	// The PoP that answered, and the revision that it holds.
 	Ingress  string `protobuf:"bytes,5,opt,name=ingress,proto3" json:"ingress,omitempty"`
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Indexes of the members of the first and the last PoP. Each is absent for a PoP that declares no members.
+	IngressMember *uint32 `protobuf:"varint,20,opt,name=ingress_member,json=ingressMember,proto3,oneof" json:"ingress_member,omitempty"`
+	EgressMember  *uint32 `protobuf:"varint,21,opt,name=egress_member,json=egressMember,proto3,oneof" json:"egress_member,omitempty"`
 	// Absent if no rule matches.
 	Rule            *MatchedRule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
 	Class           string       `protobuf:"bytes,8,opt,name=class,proto3" json:"class,omitempty"`
@@ -1617,7 +1805,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1817,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1830,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{18}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TraceResponse) GetFlow() *TraceRequest {
@@ -1683,6 +1871,20 @@ func (x *TraceResponse) GetIngress() string {
 func (x *TraceResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *TraceResponse) GetIngressMember() uint32 {
+	if x != nil && x.IngressMember != nil {
+		return *x.IngressMember
+	}
+	return 0
+}
+
+func (x *TraceResponse) GetEgressMember() uint32 {
+	if x != nil && x.EgressMember != nil {
+		return *x.EgressMember
 	}
 	return 0
 }
@@ -1734,7 +1936,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1948,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1961,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MatchedRule) GetPolicy() string {
@@ -1793,7 +1995,7 @@ type TracedRoute struct {
 
 func (x *TracedRoute) Reset() {
 	*x = TracedRoute{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2007,7 @@ func (x *TracedRoute) String() string {
 func (*TracedRoute) ProtoMessage() {}
 
 func (x *TracedRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2020,7 @@ func (x *TracedRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracedRoute.ProtoReflect.Descriptor instead.
 func (*TracedRoute) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{20}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TracedRoute) GetHops() []*TraceHop {
@@ -1846,7 +2048,7 @@ type TraceHop struct {
 
 func (x *TraceHop) Reset() {
 	*x = TraceHop{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2060,7 @@ func (x *TraceHop) String() string {
 func (*TraceHop) ProtoMessage() {}
 
 func (x *TraceHop) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2073,7 @@ func (x *TraceHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceHop.ProtoReflect.Descriptor instead.
 func (*TraceHop) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{21}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TraceHop) GetFrom() string {
@@ -1930,7 +2132,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2144,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2157,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{22}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -1988,7 +2190,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2202,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2215,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{23}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListEventsResponse) GetEvents() []*NetworkEvent {
@@ -2039,7 +2241,7 @@ type NetworkEvent struct {
 
 func (x *NetworkEvent) Reset() {
 	*x = NetworkEvent{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2253,7 @@ func (x *NetworkEvent) String() string {
 func (*NetworkEvent) ProtoMessage() {}
 
 func (x *NetworkEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2266,7 @@ func (x *NetworkEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkEvent.ProtoReflect.Descriptor instead.
 func (*NetworkEvent) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{24}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NetworkEvent) GetId() uint64 {
@@ -2130,7 +2332,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x13degraded_path_count\x18\t \x01(\rR\x11degradedPathCount\x12,\n" +
 	"\x04pops\x18\n" +
 	" \x03(\v2\x18.vasterline.v1.PopStatusR\x04pops\x12)\n" +
-	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\"\xf9\x04\n" +
+	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\"\xdb\x05\n" +
 	"\tPopStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1a\n" +
@@ -2147,12 +2349,30 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x11has_current_epoch\x18\v \x01(\bR\x0fhasCurrentEpoch\x120\n" +
 	"\x14has_current_revision\x18\f \x01(\bR\x12hasCurrentRevision\x12/\n" +
 	"\x05ports\x18\r \x03(\v2\x19.vasterline.v1.PortStatusR\x05ports\x122\n" +
-	"\x05drain\x18\x0e \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\"5\n" +
+	"\x05drain\x18\x0e \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\x125\n" +
+	"\amembers\x18\x14 \x03(\v2\x1b.vasterline.v1.MemberStatusR\amembers\x12)\n" +
+	"\x10capacity_warning\x18\x15 \x01(\tR\x0fcapacityWarning\"5\n" +
 	"\x05State\x12\b\n" +
 	"\x04DOWN\x10\x00\x12\f\n" +
 	"\bHEADLESS\x10\x01\x12\f\n" +
 	"\bISOLATED\x10\x02\x12\x06\n" +
-	"\x02UP\x10\x03\"\xda\x01\n" +
+	"\x02UP\x10\x03\"\xb8\x03\n" +
+	"\fMemberStatus\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x127\n" +
+	"\x05state\x18\x02 \x01(\x0e2!.vasterline.v1.MemberStatus.StateR\x05state\x12;\n" +
+	"\vreport_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"reportTime\x12#\n" +
+	"\ris_designated\x18\x04 \x01(\bR\fisDesignated\x12\x16\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\x12=\n" +
+	"\x1bcustomer_packets_per_second\x18\x06 \x01(\x04R\x18customerPacketsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\a \x01(\x01R\x13maxPacketsPerSecond\x122\n" +
+	"\x05drain\x18\b \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\"7\n" +
+	"\x05State\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\b\n" +
+	"\x04DOWN\x10\x01\x12\v\n" +
+	"\aSTANDBY\x10\x02\x12\n" +
+	"\n" +
+	"\x06ACTIVE\x10\x03\"\xda\x01\n" +
 	"\n" +
 	"PortStatus\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x0e\n" +
@@ -2162,13 +2382,14 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x05drain\x18\x05 \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\"O\n" +
 	"\vUtilization\x12\x1b\n" +
 	"\trate_mbps\x18\x01 \x01(\x01R\brateMbps\x12#\n" +
-	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"~\n" +
+	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"\xa5\x01\n" +
 	"\rDrainProgress\x12\x1f\n" +
 	"\vroute_count\x18\x01 \x01(\rR\n" +
 	"routeCount\x12*\n" +
 	"\x11pending_pop_count\x18\x02 \x01(\rR\x0fpendingPopCount\x12 \n" +
 	"\fsafe_to_stop\x18\x03 \x01(\bR\n" +
-	"safeToStop\".\n" +
+	"safeToStop\x12%\n" +
+	"\x0estranded_sites\x18\x04 \x03(\tR\rstrandedSites\".\n" +
 	"\x10ListPathsRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\"^\n" +
 	"\x11ListPathsResponse\x12\x12\n" +
@@ -2233,14 +2454,16 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x04dscp\x18\x05 \x01(\tR\x04dscp\x12\x1f\n" +
 	"\vsource_port\x18\x06 \x01(\rR\n" +
 	"sourcePort\x12)\n" +
-	"\x10destination_port\x18\a \x01(\rR\x0fdestinationPort\"\xb7\x04\n" +
+	"\x10destination_port\x18\a \x01(\rR\x0fdestinationPort\"\xb2\x05\n" +
 	"\rTraceResponse\x12/\n" +
 	"\x04flow\x18\x01 \x01(\v2\x1b.vasterline.v1.TraceRequestR\x04flow\x12>\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2$.vasterline.v1.TraceResponse.OutcomeR\aoutcome\x12 \n" +
 	"\vexplanation\x18\x03 \x01(\tR\vexplanation\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x12\x18\n" +
 	"\aingress\x18\x05 \x01(\tR\aingress\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\x12.\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12*\n" +
+	"\x0eingress_member\x18\x14 \x01(\rH\x00R\ringressMember\x88\x01\x01\x12(\n" +
+	"\regress_member\x18\x15 \x01(\rH\x01R\fegressMember\x88\x01\x01\x12.\n" +
 	"\x04rule\x18\a \x01(\v2\x1a.vasterline.v1.MatchedRuleR\x04rule\x12\x14\n" +
 	"\x05class\x18\b \x01(\tR\x05class\x12)\n" +
 	"\x10destination_site\x18\t \x01(\tR\x0fdestinationSite\x12\x14\n" +
@@ -2256,7 +2479,9 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x0eSPOOFED_SOURCE\x10\x04\x12\x14\n" +
 	"\x10SITE_UNREACHABLE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"BROKEN_HOP\x10\x06\"O\n" +
+	"BROKEN_HOP\x10\x06B\x11\n" +
+	"\x0f_ingress_memberB\x10\n" +
+	"\x0e_egress_member\"O\n" +
 	"\vMatchedRule\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2318,89 +2543,95 @@ func file_vasterline_v1_network_service_proto_rawDescGZIP() []byte {
 	return file_vasterline_v1_network_service_proto_rawDescData
 }
 
-var file_vasterline_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_vasterline_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_vasterline_v1_network_service_proto_goTypes = []any{
 	(LinkState)(0),                   // 0: vasterline.v1.LinkState
 	(PopStatus_State)(0),             // 1: vasterline.v1.PopStatus.State
-	(TraceResponse_Outcome)(0),       // 2: vasterline.v1.TraceResponse.Outcome
-	(NetworkEvent_Kind)(0),           // 3: vasterline.v1.NetworkEvent.Kind
-	(*GetNetworkStatusRequest)(nil),  // 4: vasterline.v1.GetNetworkStatusRequest
-	(*GetNetworkStatusResponse)(nil), // 5: vasterline.v1.GetNetworkStatusResponse
-	(*PopStatus)(nil),                // 6: vasterline.v1.PopStatus
-	(*PortStatus)(nil),               // 7: vasterline.v1.PortStatus
-	(*Utilization)(nil),              // 8: vasterline.v1.Utilization
-	(*DrainProgress)(nil),            // 9: vasterline.v1.DrainProgress
-	(*ListPathsRequest)(nil),         // 10: vasterline.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),        // 11: vasterline.v1.ListPathsResponse
-	(*PathMatrix)(nil),               // 12: vasterline.v1.PathMatrix
-	(*GetRoutesRequest)(nil),         // 13: vasterline.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),        // 14: vasterline.v1.GetRoutesResponse
-	(*ClassRoutes)(nil),              // 15: vasterline.v1.ClassRoutes
-	(*PlannedRoute)(nil),             // 16: vasterline.v1.PlannedRoute
-	(*RouteDetail)(nil),              // 17: vasterline.v1.RouteDetail
-	(*RouteHop)(nil),                 // 18: vasterline.v1.RouteHop
-	(*ExplainRouteRequest)(nil),      // 19: vasterline.v1.ExplainRouteRequest
-	(*ExplainRouteResponse)(nil),     // 20: vasterline.v1.ExplainRouteResponse
-	(*TraceRequest)(nil),             // 21: vasterline.v1.TraceRequest
-	(*TraceResponse)(nil),            // 22: vasterline.v1.TraceResponse
-	(*MatchedRule)(nil),              // 23: vasterline.v1.MatchedRule
-	(*TracedRoute)(nil),              // 24: vasterline.v1.TracedRoute
-	(*TraceHop)(nil),                 // 25: vasterline.v1.TraceHop
-	(*ListEventsRequest)(nil),        // 26: vasterline.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 27: vasterline.v1.ListEventsResponse
-	(*NetworkEvent)(nil),             // 28: vasterline.v1.NetworkEvent
-	nil,                              // 29: vasterline.v1.PathMatrix.UtilizationsEntry
-	(*timestamppb.Timestamp)(nil),    // 30: google.protobuf.Timestamp
+	(MemberStatus_State)(0),          // 2: vasterline.v1.MemberStatus.State
+	(TraceResponse_Outcome)(0),       // 3: vasterline.v1.TraceResponse.Outcome
+	(NetworkEvent_Kind)(0),           // 4: vasterline.v1.NetworkEvent.Kind
+	(*GetNetworkStatusRequest)(nil),  // 5: vasterline.v1.GetNetworkStatusRequest
+	(*GetNetworkStatusResponse)(nil), // 6: vasterline.v1.GetNetworkStatusResponse
+	(*PopStatus)(nil),                // 7: vasterline.v1.PopStatus
+	(*MemberStatus)(nil),             // 8: vasterline.v1.MemberStatus
+	(*PortStatus)(nil),               // 9: vasterline.v1.PortStatus
+	(*Utilization)(nil),              // 10: vasterline.v1.Utilization
+	(*DrainProgress)(nil),            // 11: vasterline.v1.DrainProgress
+	(*ListPathsRequest)(nil),         // 12: vasterline.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),        // 13: vasterline.v1.ListPathsResponse
+	(*PathMatrix)(nil),               // 14: vasterline.v1.PathMatrix
+	(*GetRoutesRequest)(nil),         // 15: vasterline.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),        // 16: vasterline.v1.GetRoutesResponse
+	(*ClassRoutes)(nil),              // 17: vasterline.v1.ClassRoutes
+	(*PlannedRoute)(nil),             // 18: vasterline.v1.PlannedRoute
+	(*RouteDetail)(nil),              // 19: vasterline.v1.RouteDetail
+	(*RouteHop)(nil),                 // 20: vasterline.v1.RouteHop
+	(*ExplainRouteRequest)(nil),      // 21: vasterline.v1.ExplainRouteRequest
+	(*ExplainRouteResponse)(nil),     // 22: vasterline.v1.ExplainRouteResponse
+	(*TraceRequest)(nil),             // 23: vasterline.v1.TraceRequest
+	(*TraceResponse)(nil),            // 24: vasterline.v1.TraceResponse
+	(*MatchedRule)(nil),              // 25: vasterline.v1.MatchedRule
+	(*TracedRoute)(nil),              // 26: vasterline.v1.TracedRoute
+	(*TraceHop)(nil),                 // 27: vasterline.v1.TraceHop
+	(*ListEventsRequest)(nil),        // 28: vasterline.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 29: vasterline.v1.ListEventsResponse
+	(*NetworkEvent)(nil),             // 30: vasterline.v1.NetworkEvent
+	nil,                              // 31: vasterline.v1.PathMatrix.UtilizationsEntry
+	(*timestamppb.Timestamp)(nil),    // 32: google.protobuf.Timestamp
 }
 var file_vasterline_v1_network_service_proto_depIdxs = []int32{
-	6,  // 0: vasterline.v1.GetNetworkStatusResponse.pops:type_name -> vasterline.v1.PopStatus
+	7,  // 0: vasterline.v1.GetNetworkStatusResponse.pops:type_name -> vasterline.v1.PopStatus
 	1,  // 1: vasterline.v1.PopStatus.state:type_name -> vasterline.v1.PopStatus.State
-	30, // 2: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
-	7,  // 3: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
-	9,  // 4: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
-	8,  // 5: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
-	8,  // 6: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
-	9,  // 7: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
-	12, // 8: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
-	29, // 9: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
-	15, // 10: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
-	16, // 11: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
-	17, // 12: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
-	17, // 13: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
-	17, // 14: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
-	18, // 15: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
-	0,  // 16: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
-	0,  // 17: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
-	15, // 18: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
-	17, // 19: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
-	17, // 20: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
-	21, // 21: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
-	2,  // 22: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
-	23, // 23: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
-	24, // 24: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
-	25, // 25: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
-	28, // 26: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
-	30, // 27: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
-	3,  // 28: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
-	8,  // 29: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
-	4,  // 30: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
-	10, // 31: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
-	13, // 32: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
-	19, // 33: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
-	21, // 34: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
-	26, // 35: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
-	5,  // 36: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
-	11, // 37: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
-	14, // 38: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
-	20, // 39: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
-	22, // 40: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
-	27, // 41: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
-	36, // [36:42] is the sub-list for method output_type
-	30, // [30:36] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 2: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
+	9,  // 3: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
+	11, // 4: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
+	8,  // 5: vasterline.v1.PopStatus.members:type_name -> vasterline.v1.MemberStatus
+	2,  // 6: vasterline.v1.MemberStatus.state:type_name -> vasterline.v1.MemberStatus.State
+	32, // 7: vasterline.v1.MemberStatus.report_time:type_name -> google.protobuf.Timestamp
+	11, // 8: vasterline.v1.MemberStatus.drain:type_name -> vasterline.v1.DrainProgress
+	10, // 9: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
+	10, // 10: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
+	11, // 11: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
+	14, // 12: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
+	31, // 13: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
+	17, // 14: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
+	18, // 15: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
+	19, // 16: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
+	19, // 17: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
+	19, // 18: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
+	20, // 19: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
+	0,  // 20: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
+	0,  // 21: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
+	17, // 22: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
+	19, // 23: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
+	19, // 24: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
+	23, // 25: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
+	3,  // 26: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
+	25, // 27: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
+	26, // 28: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
+	27, // 29: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
+	30, // 30: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
+	32, // 31: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
+	4,  // 32: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
+	10, // 33: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
+	5,  // 34: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
+	12, // 35: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
+	15, // 36: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
+	21, // 37: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
+	23, // 38: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
+	28, // 39: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
+	6,  // 40: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
+	13, // 41: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
+	16, // 42: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
+	22, // 43: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
+	24, // 44: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
+	29, // 45: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
+	40, // [40:46] is the sub-list for method output_type
+	34, // [34:40] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_network_service_proto_init() }
@@ -2408,14 +2639,15 @@ func file_vasterline_v1_network_service_proto_init() {
 	if File_vasterline_v1_network_service_proto != nil {
 		return
 	}
-	file_vasterline_v1_network_service_proto_msgTypes[21].OneofWrappers = []any{}
+	file_vasterline_v1_network_service_proto_msgTypes[19].OneofWrappers = []any{}
+	file_vasterline_v1_network_service_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_network_service_proto_rawDesc), len(file_vasterline_v1_network_service_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   26,
+			NumEnums:      5,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

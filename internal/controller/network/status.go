@@ -75,7 +75,9 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 			return slices.ContainsFunc(list[1:max(list.Len()-1, 1)], func(segment wire.Segment) bool { return segment.PoP() == id })
 		})
 		status.Drain.SafeToStop = status.Drain.SafeToStop && status.CustomerPacketsPerSecond == 0 || isKnownToBeDown(snapshot, index)
+		addStrandedSites(status.Drain, snapshot.Reports[id], wire.AnyProvider)
 	}
+	addMemberStatuses(status, snapshot, pop)
 	return status
 }
 
@@ -103,6 +105,7 @@ func buildPortStatus(snapshot *planner.Snapshot, index int, provider *vasterline
 			}
 			return false
 		})
+		addStrandedSites(status.Drain, snapshot.Reports[pop.ID], wire.ProviderID(provider.Id))
 	}
 	return status
 }
@@ -114,7 +117,7 @@ func newUtilization(rateBps uint64, capacityBps float64) *vasterlinev1.Utilizati
 // isKnownToBeDown needs a PoP that reports, because without one all of them look down.
 func isKnownToBeDown(snapshot *planner.Snapshot, index int) bool {
 	hasReporter := slices.ContainsFunc(snapshot.Topology.PoPs, func(pop solver.PoP) bool { return !pop.Headless })
-	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN && (hasReporter || snapshot.PoPs[index].Identity == nil)
+	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN && (hasReporter || !snapshot.PoPs[index].HasJoined())
 }
 
 func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
@@ -138,8 +141,7 @@ func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDraine
 	}
 	// Only a later report shows what the PoP carries now that the drain is in effect.
 	drained := snapshot.Topology.PoPs[drainedIndex]
-	hasLaterReport := !drained.Headless && !snapshot.DrainInstalledAt.IsZero() &&
-		snapshot.Reports[drained.ID].ReceivedAt.Sub(snapshot.DrainInstalledAt) >= drainNoticeTime
+	hasLaterReport := !drained.Headless && showsDrain(snapshot, snapshot.Reports[drained.ID])
 	progress.SafeToStop = progress.RouteCount == 0 && progress.PendingPopCount == 0 && (hasLaterReport || isKnownToBeDown(snapshot, drainedIndex))
 	return progress
 }

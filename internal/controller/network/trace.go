@@ -75,17 +75,29 @@ func findHostAddress(site *vasterlinev1.Site, bitCount int) (netip.Addr, bool) {
 	return netip.Addr{}, false
 }
 
-// traceAtIngress asks both PoPs of site, because only they know which of them the site is using.
+// traceAtIngress asks all members of both PoPs of site, because only they know which of them the site is using.
 func (t Tracer) traceAtIngress(ctx context.Context, state *config.State, site *vasterlinev1.Site, flow *vasterlinev1.TraceRequest,
 ) (*vasterlinev1.TraceResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, traceTimeout)
 	defer cancel()
-	results, failures := make([]*controlv1.TraceResult, len(site.Pops)), make([]error, len(site.Pops))
+	var names []string
+	var nodeIDs []uint64
+	for _, popName := range site.Pops {
+		pop := state.FindObject(vasterlinev1.KindPop, popName).GetPop()
+		if len(pop.GetMembers()) == 0 || !pop.HasJoined() {
+			names, nodeIDs = append(names, popName), append(nodeIDs, pop.GetIdentity().GetNodeId())
+			continue
+		}
+		for _, member := range pop.ListJoinedMembers() {
+			names, nodeIDs = append(names, vasterlinev1.FormatNodeName(popName, member.Index)), append(nodeIDs, member.Identity.NodeId)
+		}
+	}
+	results, failures := make([]*controlv1.TraceResult, len(names)), make([]error, len(names))
 	var requests sync.WaitGroup
-	for index, name := range site.Pops {
+	for index, name := range names {
 		requests.Go(func() {
 			var err error
-			if results[index], err = t.RequestTrace(ctx, state.FindObject(vasterlinev1.KindPop, name).GetIdentity().GetNodeId(), flow); err != nil {
+			if results[index], err = t.RequestTrace(ctx, nodeIDs[index], flow); err != nil {
 				failures[index] = fmt.Errorf("pop %s, which site %s may be using, gave no trace: %w", name, site.Name, err)
 			}
 		})

@@ -46,13 +46,18 @@ func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 	return next
 }
 
-// drain names a drained port, or a drained PoP if provider is empty.
+// drain names a drained port, or a drained PoP or member if provider is empty.
 type drain struct{ pop, provider string }
 
 func (c *Config) listDrains() (drains []drain) {
 	for _, pop := range c.PoPs {
 		if pop.Drained {
 			drains = append(drains, drain{pop: pop.Name})
+		}
+		for _, member := range pop.Members {
+			if member.Drained {
+				drains = append(drains, drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)})
+			}
 		}
 		for _, port := range pop.Ports {
 			if port.Drained {

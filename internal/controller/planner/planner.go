@@ -28,13 +28,14 @@ type Planner struct {
 	// wakeup tells Run that there is new input.
 	wakeup chan struct{}
 
-	mutex     sync.Mutex
-	config    *Config
-	version   Version
-	reports   map[wire.PoPID]ReceivedReport
-	installed map[wire.PoPID]*route.Table
-	snapshot  *Snapshot
-	events    []*vasterlinev1.NetworkEvent
+	mutex         sync.Mutex
+	config        *Config
+	version       Version
+	reports       map[wire.PoPID]ReceivedReport
+	memberReports map[wire.PoPID]MemberReports
+	installed     map[wire.PoPID]*route.Table
+	snapshot      *Snapshot
+	events        []*vasterlinev1.NetworkEvent
 	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
 	replacedVersions []replacedVersion
 }
@@ -59,12 +60,13 @@ func New(options Options) *Planner {
 		options.Logger = slog.Default()
 	}
 	return &Planner{
-		metrics:   newMetrics(),
-		options:   options,
-		wakeup:    make(chan struct{}, 1),
-		config:    &Config{},
-		reports:   map[wire.PoPID]ReceivedReport{},
-		installed: map[wire.PoPID]*route.Table{},
+		metrics:       newMetrics(),
+		options:       options,
+		wakeup:        make(chan struct{}, 1),
+		config:        &Config{},
+		reports:       map[wire.PoPID]ReceivedReport{},
+		memberReports: map[wire.PoPID]MemberReports{},
+		installed:     map[wire.PoPID]*route.Table{},
 	}
 }
 
@@ -80,6 +82,7 @@ func (p *Planner) ApplyConfig(update *vasterlinev1.ConfigUpdate) {
 		p.config = p.config.apply(update)
 		for _, object := range update.Deleted { // A new PoP may reuse the ID.
 			delete(p.reports, wire.PoPID(object.GetPop().GetId()))
+			delete(p.memberReports, wire.PoPID(object.GetPop().GetId()))
 		}
 	})
 }
@@ -90,9 +93,17 @@ func (p *Planner) expireVersions() {
 	}
 }
 
-// HandleReport retains a report, whose PoP ID the caller has authenticated.
+// HandleReport retains a report, whose PoP ID and member index the caller has authenticated.
 func (p *Planner) HandleReport(report *controlv1.Report) {
-	p.changeInput(func() { p.reports[wire.PoPID(report.Pop)] = ReceivedReport{report, time.Now()} })
+	p.changeInput(func() {
+		id, received := wire.PoPID(report.Pop), ReceivedReport{report, time.Now()}
+		members := p.memberReports[id]
+		members[report.Member%wire.MaxMembers] = received
+		p.memberReports[id] = members
+		if merged, ok := members.mergeReports(received); ok {
+			p.reports[id] = merged
+		}
+	})
 }
 
 // HandleInstalledTable tells the planner which valid table a PoP uses, so that a new leader moves
@@ -119,7 +130,7 @@ func (p *Planner) GetSnapshot() *Snapshot {
 		return nil
 	}
 	snapshot := *p.snapshot
-	snapshot.Version, snapshot.Reports = p.version, maps.Clone(p.reports)
+	snapshot.Version, snapshot.Reports, snapshot.MemberReports = p.version, maps.Clone(p.reports), maps.Clone(p.memberReports)
 	snapshot.DrainPendingPoPCount = snapshot.countPoPsWithoutDrain(p.config.DrainVersion)
 	if p.config == snapshot.Config {
 		snapshot.PlannedVersion = p.version

@@ -32,7 +32,9 @@ type Snapshot struct {
 	PlannedVersion Version
 	// SettledVersion is the newest version that the PoPs have had time to install and report.
 	SettledVersion Version
-	Reports        map[wire.PoPID]ReceivedReport
+	// Reports has one report per PoP, merged from its MemberReports.
+	Reports       map[wire.PoPID]ReceivedReport
+	MemberReports map[wire.PoPID]MemberReports
 	// DrainPendingPoPCount counts the running PoPs that have yet to install the latest drain or undrain.
 	DrainPendingPoPCount uint32
 }

@@ -96,9 +96,18 @@ type Report struct {
 	ConnectedSites []uint32 `protobuf:"varint,11,rep,packed,name=connected_sites,json=connectedSites,proto3" json:"connected_sites,omitempty"`
 	// Working paths that their sender cannot report: it is not in `paths`, and so may get no
 	// acknowledgement, or it has no controller. Each has its latest delay and the last known round trip.
-	InboundPaths  *PathColumns `protobuf:"bytes,15,opt,name=inbound_paths,json=inboundPaths,proto3" json:"inbound_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InboundPaths *PathColumns `protobuf:"bytes,15,opt,name=inbound_paths,json=inboundPaths,proto3" json:"inbound_paths,omitempty"`
+	// Index of the sender among the members of its PoP.
+	Member uint32 `protobuf:"varint,20,opt,name=member,proto3" json:"member,omitempty"`
+	// Another member probes for the PoP, so this report has no paths.
+	IsUndesignated bool `protobuf:"varint,21,opt,name=is_undesignated,json=isUndesignated,proto3" json:"is_undesignated,omitempty"`
+	// The share of the PoP's traffic that the member asks for.
+	MemberWeight uint32 `protobuf:"varint,22,opt,name=member_weight,json=memberWeight,proto3" json:"member_weight,omitempty"`
+	// Bit i is set when the sender does not reach member i.
+	UnreachableMembers uint32          `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
+	StrandedSites      []*StrandedSite `protobuf:"bytes,24,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -215,6 +224,94 @@ func (x *Report) GetInboundPaths() *PathColumns {
 	return nil
 }
 
+func (x *Report) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Report) GetIsUndesignated() bool {
+	if x != nil {
+		return x.IsUndesignated
+	}
+	return false
+}
+
+func (x *Report) GetMemberWeight() uint32 {
+	if x != nil {
+		return x.MemberWeight
+	}
+	return 0
+}
+
+func (x *Report) GetUnreachableMembers() uint32 {
+	if x != nil {
+		return x.UnreachableMembers
+	}
+	return 0
+}
+
+func (x *Report) GetStrandedSites() []*StrandedSite {
+	if x != nil {
+		return x.StrandedSites
+	}
+	return nil
+}
+
+// StrandedSite is a WireGuard site whose tunnel ends on a drained PoP, member or port. It cannot move by itself.
+type StrandedSite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Provider      uint32                 `protobuf:"varint,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrandedSite) Reset() {
+	*x = StrandedSite{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrandedSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrandedSite) ProtoMessage() {}
+
+func (x *StrandedSite) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrandedSite.ProtoReflect.Descriptor instead.
+func (*StrandedSite) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StrandedSite) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StrandedSite) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
 // PathColumns holds the PoP's outbound paths. A path that is not listed is down.
 type PathColumns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +334,7 @@ type PathColumns struct {
 
 func (x *PathColumns) Reset() {
 	*x = PathColumns{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +346,7 @@ func (x *PathColumns) String() string {
 func (*PathColumns) ProtoMessage() {}
 
 func (x *PathColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +359,7 @@ func (x *PathColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathColumns.ProtoReflect.Descriptor instead.
 func (*PathColumns) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PathColumns) GetPeers() []uint32 {
@@ -331,7 +428,7 @@ type PathLoad struct {
 
 func (x *PathLoad) Reset() {
 	*x = PathLoad{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +440,7 @@ func (x *PathLoad) String() string {
 func (*PathLoad) ProtoMessage() {}
 
 func (x *PathLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +453,7 @@ func (x *PathLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLoad.ProtoReflect.Descriptor instead.
 func (*PathLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PathLoad) GetPeer() uint32 {
@@ -411,7 +508,7 @@ type PortReport struct {
 
 func (x *PortReport) Reset() {
 	*x = PortReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +520,7 @@ func (x *PortReport) String() string {
 func (*PortReport) ProtoMessage() {}
 
 func (x *PortReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +533,7 @@ func (x *PortReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReport.ProtoReflect.Descriptor instead.
 func (*PortReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PortReport) GetProvider() uint32 {
@@ -496,7 +593,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +605,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +618,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Demand) GetEgress() uint32 {
@@ -556,7 +653,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xa2\x04\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x85\x06\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -573,7 +670,15 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x1bcustomer_packets_per_second\x18\n" +
 	" \x01(\x04R\x18customerPacketsPerSecond\x12'\n" +
 	"\x0fconnected_sites\x18\v \x03(\rR\x0econnectedSites\x12G\n" +
-	"\rinbound_paths\x18\x0f \x01(\v2\".vasterline.control.v1.PathColumnsR\finboundPaths\"\x97\x02\n" +
+	"\rinbound_paths\x18\x0f \x01(\v2\".vasterline.control.v1.PathColumnsR\finboundPaths\x12\x16\n" +
+	"\x06member\x18\x14 \x01(\rR\x06member\x12'\n" +
+	"\x0fis_undesignated\x18\x15 \x01(\bR\x0eisUndesignated\x12#\n" +
+	"\rmember_weight\x18\x16 \x01(\rR\fmemberWeight\x12/\n" +
+	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x12J\n" +
+	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\">\n" +
+	"\fStrandedSite\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\rR\bprovider\"\x97\x02\n" +
 	"\vPathColumns\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\rR\x05peers\x12\"\n" +
 	"\rpeer_boot_ids\x18\x02 \x03(\aR\vpeerBootIds\x12%\n" +
@@ -622,27 +727,29 @@ func file_vasterline_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_vasterline_control_v1_report_proto_goTypes = []any{
-	(PathState)(0),      // 0: vasterline.control.v1.PathState
-	(*Report)(nil),      // 1: vasterline.control.v1.Report
-	(*PathColumns)(nil), // 2: vasterline.control.v1.PathColumns
-	(*PathLoad)(nil),    // 3: vasterline.control.v1.PathLoad
-	(*PortReport)(nil),  // 4: vasterline.control.v1.PortReport
-	(*Demand)(nil),      // 5: vasterline.control.v1.Demand
+	(PathState)(0),       // 0: vasterline.control.v1.PathState
+	(*Report)(nil),       // 1: vasterline.control.v1.Report
+	(*StrandedSite)(nil), // 2: vasterline.control.v1.StrandedSite
+	(*PathColumns)(nil),  // 3: vasterline.control.v1.PathColumns
+	(*PathLoad)(nil),     // 4: vasterline.control.v1.PathLoad
+	(*PortReport)(nil),   // 5: vasterline.control.v1.PortReport
+	(*Demand)(nil),       // 6: vasterline.control.v1.Demand
 }
 var file_vasterline_control_v1_report_proto_depIdxs = []int32{
-	2, // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
-	3, // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
-	4, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
-	5, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
-	2, // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
-	0, // 5: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
+	4, // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
+	5, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
+	6, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
+	3, // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
+	2, // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
+	0, // 6: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_report_proto_init() }
@@ -656,7 +763,7 @@ func file_vasterline_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_report_proto_rawDesc), len(file_vasterline_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,84 @@
+package network
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/planner"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// addMemberStatuses does nothing for a PoP that declares no members.
+func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapshot, pop *vasterlinev1.Pop) {
+	if len(pop.Members) == 0 {
+		return
+	}
+	for _, member := range pop.ListJoinedMembers() {
+		status.Members = append(status.Members, buildMemberStatus(snapshot, wire.PoPID(pop.Id), member))
+	}
+	status.CapacityWarning = describeMissingCapacity(status.Members)
+}
+
+func buildMemberStatus(snapshot *planner.Snapshot, pop wire.PoPID, member *vasterlinev1.Member) *vasterlinev1.MemberStatus {
+	report, popReport := snapshot.MemberReports[pop][member.Index], snapshot.Reports[pop]
+	status := &vasterlinev1.MemberStatus{Index: member.Index, MaxPacketsPerSecond: member.MaxPacketsPerSecond}
+	switch {
+	case report.IsFresh() && report.MemberWeight > 0:
+		status.State = vasterlinev1.MemberStatus_ACTIVE
+	case report.IsFresh():
+		status.State = vasterlinev1.MemberStatus_STANDBY
+	case popReport.IsFresh() && wire.MemberSet(popReport.UnreachableMembers).Contains(wire.MemberIndex(member.Index)):
+		status.State = vasterlinev1.MemberStatus_DOWN
+	}
+	if report.Report != nil {
+		status.ReportTime = timestamppb.New(report.ReceivedAt)
+	}
+	if report.IsFresh() {
+		status.IsDesignated, status.Weight, status.CustomerPacketsPerSecond = !report.IsUndesignated, report.MemberWeight, report.CustomerPacketsPerSecond
+	}
+	if member.Drained {
+		status.Drain = &vasterlinev1.DrainProgress{PendingPopCount: snapshot.DrainPendingPoPCount}
+		status.Drain.SafeToStop = status.State == vasterlinev1.MemberStatus_DOWN ||
+			snapshot.DrainPendingPoPCount == 0 && report.IsFresh() && showsDrain(snapshot, report) && report.CustomerPacketsPerSecond == 0
+		addStrandedSites(status.Drain, report, wire.AnyProvider)
+	}
+	return status
+}
+
+// showsDrain reports whether report is late enough to show what its sender carries with the drain in effect.
+func showsDrain(snapshot *planner.Snapshot, report planner.ReceivedReport) bool {
+	return !snapshot.DrainInstalledAt.IsZero() && report.ReceivedAt.Sub(snapshot.DrainInstalledAt) >= drainNoticeTime
+}
+
+// addStrandedSites makes a drain unsafe if stopping the port on provider, or all ports, would cut off a WireGuard site.
+func addStrandedSites(progress *vasterlinev1.DrainProgress, report planner.ReceivedReport, provider wire.ProviderID) {
+	for _, site := range report.GetStrandedSites() {
+		if report.IsFresh() && (provider == wire.AnyProvider || site.Provider == uint32(provider)) {
+			progress.StrandedSites, progress.SafeToStop = append(progress.StrandedSites, site.Name), false
+		}
+	}
+}
+
+// describeMissingCapacity returns "" if the other active members could take the load of the largest one.
+func describeMissingCapacity(members []*vasterlinev1.MemberStatus) string {
+	var totalRate, totalLimit float64
+	var largest *vasterlinev1.MemberStatus
+	for _, member := range members {
+		totalRate += float64(member.CustomerPacketsPerSecond)
+		if member.State != vasterlinev1.MemberStatus_ACTIVE || member.Drain != nil {
+			continue
+		}
+		if member.MaxPacketsPerSecond == 0 {
+			return ""
+		}
+		if totalLimit += member.MaxPacketsPerSecond; member.MaxPacketsPerSecond > largest.GetMaxPacketsPerSecond() {
+			largest = member
+		}
+	}
+	if remaining := totalLimit - largest.GetMaxPacketsPerSecond(); largest != nil && len(members) > 1 && totalRate > remaining {
+		return fmt.Sprintf("it forwards %.0f packets/s, and could forward only %.0f without member %d", totalRate, remaining, largest.Index)
+	}
+	return ""
+}

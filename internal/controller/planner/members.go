@@ -1,0 +1,98 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/controller/linkstate"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// maxReportLag is how much older than the newest report of a PoP that of another running member can be.
+const maxReportLag = 800 * time.Millisecond
+
+// MemberReports holds the latest report of each member of one PoP. The Report of a member without one is nil.
+type MemberReports [wire.MaxMembers]ReceivedReport
+
+// IsFresh reports whether the report still describes its sender.
+func (r ReceivedReport) IsFresh() bool { return time.Since(r.ReceivedAt) < linkstate.ReportTimeout }
+
+// mergeReports returns the report of the whole PoP, unless latest is not from its designated member. Raw
+// delays depend on the sender's clock, so the paths are those of that member alone.
+func (m *MemberReports) mergeReports(latest ReceivedReport) (merged ReceivedReport, ok bool) {
+	var others []ReceivedReport
+	for _, other := range m {
+		if other.Report == latest.Report || latest.ReceivedAt.Sub(other.ReceivedAt) > maxReportLag {
+			continue
+		}
+		// Members that do not reach each other all claim the role. Other PoPs then take the lowest too.
+		if !other.IsUndesignated && other.Member < latest.Member {
+			return merged, false
+		}
+		others = append(others, other)
+	}
+	if latest.IsUndesignated || len(others) == 0 {
+		return latest, !latest.IsUndesignated
+	}
+	merged = ReceivedReport{proto.CloneOf(latest.Report), latest.ReceivedAt}
+	for _, other := range others {
+		addReport(merged, other)
+	}
+	merged.ConnectedSites = slices.Compact(slices.Sorted(slices.Values(merged.ConnectedSites)))
+	return merged, true
+}
+
+func addReport(total, other ReceivedReport) {
+	if other.GetVersion().IsBefore(total.GetVersion()) {
+		total.Generation, total.Revision = other.Generation, other.Revision
+	}
+	total.Epoch = min(total.Epoch, other.Epoch)
+	total.CustomerPacketsPerSecond += other.CustomerPacketsPerSecond
+	total.ConnectedSites = append(total.ConnectedSites, other.ConnectedSites...)
+	total.StrandedSites = append(total.StrandedSites, other.StrandedSites...)
+	total.Ports = addRows(total.Ports, other.Ports,
+		func(port *controlv1.PortReport) uint64 { return uint64(port.Provider) },
+		func(sum, port *controlv1.PortReport) {
+			sum.SentBps += port.SentBps
+			sum.ReceivedBps += port.ReceivedBps
+			sum.MeasuredOutboundCapacityBps = findLowerCapacity(sum.MeasuredOutboundCapacityBps, port.MeasuredOutboundCapacityBps)
+			sum.MeasuredInboundCapacityBps = findLowerCapacity(sum.MeasuredInboundCapacityBps, port.MeasuredInboundCapacityBps)
+		})
+	total.PathLoads = addRows(total.PathLoads, other.PathLoads,
+		func(load *controlv1.PathLoad) uint64 { return uint64(load.Peer)<<32 | uint64(load.Provider) },
+		func(sum, load *controlv1.PathLoad) {
+			sum.SentBps += load.SentBps
+			sum.MeasuredCapacityBps = findLowerCapacity(sum.MeasuredCapacityBps, load.MeasuredCapacityBps)
+		})
+	total.Demands = addRows(total.Demands, other.Demands,
+		func(demand *controlv1.Demand) uint64 { return uint64(demand.Egress)<<32 | uint64(demand.Class) },
+		func(sum, demand *controlv1.Demand) {
+			sum.OfferedBps += demand.OfferedBps
+			sum.FlowCount += demand.FlowCount
+		})
+}
+
+// findLowerCapacity takes 0 as not measured.
+func findLowerCapacity(first, second uint64) uint64 {
+	return cmp.Or(min(first, second), max(first, second))
+}
+
+// addRows adds each of rows to the element of sums with the same key, or appends a copy of it.
+func addRows[R proto.Message](sums, rows []R, getKey func(R) uint64, add func(sum, row R)) []R {
+	byKey := make(map[uint64]R, len(sums))
+	for _, sum := range sums {
+		byKey[getKey(sum)] = sum
+	}
+	for _, row := range rows {
+		if sum, found := byKey[getKey(row)]; found {
+			add(sum, row)
+		} else {
+			sums = append(sums, proto.CloneOf(row))
+		}
+	}
+	return sums
+}
