@@ -9,6 +9,9 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
+// MaxEncodedBytes bounds a received update. It holds the configuration of over a million sites.
+const MaxEncodedBytes = 512 << 20
+
 // EncodeUpdate returns update without a signature. Replicas of one build encode equal objects to
 // equal bytes, so a change of leader leaves the digest as it is.
 func EncodeUpdate(update *vasterlinev1.ConfigUpdate) (*controlv1.SignedConfig, error) {

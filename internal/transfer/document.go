@@ -32,11 +32,16 @@ func NewDocument(data []byte) *Document { return &Document{xxhash.Sum64(data) | 
 // countChunks counts an empty document as one chunk.
 func countChunks(size int) int { return max((size+ChunkSize-1)/ChunkSize, 1) }
 
+// CountChunks returns the number of chunks in the answer to request.
+func (d *Document) CountChunks(request wire.ChunkRequest) int {
+	return max(min(int(request.Count), MaxChunksPerRequest, countChunks(len(d.Data))-int(request.FirstIndex)), 0)
+}
+
 // SelectChunks iterates over the answer to request.
 func (d *Document) SelectChunks(request wire.ChunkRequest) iter.Seq2[wire.ChunkHeader, []byte] {
 	return func(yield func(wire.ChunkHeader, []byte) bool) {
-		end := min(int(request.FirstIndex)+min(int(request.Count), MaxChunksPerRequest), countChunks(len(d.Data)))
-		for index := int(request.FirstIndex); index < end; index++ {
+		for offset := range d.CountChunks(request) {
+			index := int(request.FirstIndex) + offset
 			header := wire.ChunkHeader{Document: d.ID, Size: uint32(len(d.Data)), Index: uint32(index)}
 			if !yield(header, d.Data[index*ChunkSize:min((index+1)*ChunkSize, len(d.Data))]) {
 				return

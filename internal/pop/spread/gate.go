@@ -1,0 +1,103 @@
+package spread
+
+import (
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// A change must be in force 2 s after its acknowledgement, and reaches a running PoP in under 1 s.
+const (
+	// maxDelay is how long a stall or a slow download may add to that.
+	maxDelay = time.Second
+	// catchUpTimeout leaves time for the start of the process within the 2 s.
+	catchUpTimeout = 1750 * time.Millisecond
+	// proofLifetime lets a pull fail and the next one start. A PoP that can get the proven revision
+	// from no peer is cut off, and must forward on what it has.
+	proofLifetime = 2 * time.Second
+
+	openPollInterval   = 100 * time.Millisecond
+	closedPollInterval = 20 * time.Millisecond
+)
+
+// gate admits site packets under a lease that only a running PoP renews. After a pause it is
+// therefore closed before any code has noticed the pause.
+type gate struct {
+	openUntil atomic.Int64
+
+	// Only the caller of PollGate uses the rest.
+	polledAt, nextPollAt time.Duration
+	isCatchingUp         bool
+	catchUpStartedAt     time.Duration
+}
+
+// proof records that a peer has shown the signature of version, in a pull that began at startedAt.
+type proof struct {
+	version              wire.ConfigVersion
+	startedAt, expiresAt time.Duration
+}
+
+func (p proof) showsStaleness(now time.Duration, held wire.ConfigVersion) bool {
+	return now < p.expiresAt && p.version.IsAfter(held)
+}
+
+// IsOpen reports whether the PoP may handle site packets that it had received by now.
+func (e *Exchange[Peer]) IsOpen(now time.Duration) bool { return int64(now) < e.gate.openUntil.Load() }
+
+// PollGate opens or closes the gate, and returns when it must be called again. One forwarding
+// goroutine calls it, so that the gate sees that goroutine's stalls.
+func (e *Exchange[Peer]) PollGate(now time.Duration) (nextPollAt time.Duration, hasOpened bool) {
+	g := &e.gate
+	if now < g.nextPollAt {
+		return g.nextPollAt, false
+	}
+	const leaseDuration = openPollInterval + maxDelay
+	if g.polledAt == 0 || now >= g.polledAt+leaseDuration {
+		g.isCatchingUp, g.catchUpStartedAt = true, now
+		e.store.RequestConfirmation()
+	}
+	g.polledAt = now
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	held := e.store.GetConfig().Version()
+	isStale := e.proof.showsStaleness(now, held)
+	if g.isCatchingUp && !isStale {
+		g.isCatchingUp = now < g.catchUpStartedAt+catchUpTimeout && !e.isCurrent(now, held)
+	}
+	if g.isCatchingUp || isStale && now >= e.proof.startedAt+maxDelay {
+		g.openUntil.Store(0)
+		g.nextPollAt = now + closedPollInterval
+		return g.nextPollAt, false
+	}
+	g.nextPollAt = now + openPollInterval
+	return g.nextPollAt, g.openUntil.Swap(int64(now+leaseDuration)) == 0
+}
+
+// isCurrent needs the leader, because no peer may have a route to it, and half of the peers, because
+// the leader may have been deposed during the same pause.
+func (e *Exchange[Peer]) isCurrent(now time.Duration, held wire.ConfigVersion) bool {
+	heardCount := 0
+	for state := range maps.Values(e.peers) {
+		if state.isAhead(now, held) {
+			return false
+		}
+		if state.heardAt > e.gate.catchUpStartedAt {
+			heardCount++
+		}
+	}
+	return e.store.IsConfirmed() && 2*heardCount >= e.network.CountPeers()
+}
+
+// recordProof notes progress in a pull of version, whose signature has been verified.
+func (e *Exchange[Peer]) recordProof(version wire.ConfigVersion, pullStartedAt time.Duration) {
+	now := e.network.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.proof.showsStaleness(now, e.store.GetConfig().Version()) {
+		e.proof = proof{version: version, startedAt: pullStartedAt}
+	}
+	e.proof.expiresAt = now + proofLifetime
+}

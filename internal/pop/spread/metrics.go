@@ -1,0 +1,50 @@
+package spread
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	pullCount     *prometheus.CounterVec
+	conflictCount prometheus.Counter
+}
+
+func newMetrics() metrics {
+	m := metrics{
+		pullCount: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "vasterline_pop_config_pulls_total",
+			Help: "Attempts to get a later configuration from another PoP.",
+		}, []string{"result"}),
+		conflictCount: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "vasterline_pop_config_conflicts_total",
+			Help: "Probes that claimed this PoP's revision with another digest.",
+		}),
+	}
+	for _, result := range []string{"ok", "timeout", "rejected"} {
+		m.pullCount.WithLabelValues(result)
+	}
+	return m
+}
+
+func (m metrics) countPull(err error) {
+	result := "rejected"
+	if err == nil {
+		result = "ok"
+	} else if errors.Is(err, errTimeout) {
+		result = "timeout"
+	}
+	m.pullCount.WithLabelValues(result).Inc()
+}
+
+// Describe implements prometheus.Collector.
+func (m metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(m, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (m metrics) Collect(collected chan<- prometheus.Metric) {
+	m.pullCount.Collect(collected)
+	m.conflictCount.Collect(collected)
+}
