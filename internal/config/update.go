@@ -54,6 +54,11 @@ func (m *Machine) UpdateSince(generation uint32, revision uint64) *vasterlinev1.
 	return m.State().UpdateSince(generation, revision)
 }
 
+// PinState returns State.UpdateSince of the newest state, so that several updates lead to one revision.
+func (m *Machine) PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
+	return m.State().UpdateSince
+}
+
 // FilterUpdate removes from update the objects that reader may not see.
 func FilterUpdate(reader *vasterlinev1.Token, update *vasterlinev1.ConfigUpdate) {
 	isHidden := func(object *vasterlinev1.Object) bool { return !isVisible(reader, object) }

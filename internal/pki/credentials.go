@@ -36,6 +36,7 @@ type Credentials struct {
 	caCertificate []byte
 	roots         *x509.CertPool
 	authority     *Authority
+	verifier      Verifier
 
 	renewalMutex sync.Mutex
 	current      atomic.Pointer[tls.Certificate]
@@ -92,7 +93,7 @@ func (c *Credentials) loadFiles() error {
 	if err := cmp.Or(keyErr, caErr, certificateErr, parseErr); err != nil {
 		return err
 	}
-	c.keyDER, c.caCertificate = keyDER, caDER
+	c.keyDER, c.caCertificate, c.verifier = keyDER, caDER, Verifier{caCertificate}
 	c.roots.AddCert(caCertificate)
 	certificate, identity, err := c.verifyOwnCertificate(certificateDER)
 	if err != nil {

@@ -17,11 +17,11 @@ func (a *Authority) Sign(message []byte) ([]byte, error) {
 // Verifier checks the results of Authority.Sign.
 type Verifier struct{ certificate *x509.Certificate }
 
-// NewVerifier takes the CA certificate as DER.
-func NewVerifier(caCertificate []byte) (Verifier, error) {
-	certificate, err := x509.ParseCertificate(caCertificate)
-	return Verifier{certificate}, err
-}
+// Verifier returns the verifier of the authority's own signatures.
+func (a *Authority) Verifier() Verifier { return Verifier{a.certificate} }
+
+// Verifier returns the verifier of the node's cluster.
+func (c *Credentials) Verifier() Verifier { return c.verifier }
 
 // VerifySignature returns an error unless signature is the CA's signature of message.
 func (v Verifier) VerifySignature(message, signature []byte) error {

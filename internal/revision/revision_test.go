@@ -35,9 +35,7 @@ type testLeader struct {
 func newTestLeader(t testing.TB) *testLeader {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	verifier, err := pki.NewVerifier(authority.Certificate())
-	require.NoError(t, err)
-	return &testLeader{authority, verifier, &Config{}}
+	return &testLeader{authority, authority.Verifier(), &Config{}}
 }
 
 func (l *testLeader) commitUpdate(t testing.TB, update *vasterlinev1.ConfigUpdate) *Config {

@@ -18,6 +18,7 @@ import (
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -34,8 +35,9 @@ const (
 type ConfigSource interface {
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
-	// UpdateSince returns the update from a version to the current one, or nil if they are equal.
-	UpdateSince(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate
+	// PinState returns a function that gives the update from a version to the one that is current
+	// now, or nil if they are equal.
+	PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate
 }
 
 // Cluster is implemented by *store.Store.
@@ -66,6 +68,9 @@ type Publisher struct {
 	prometheus.Collector
 	options    Options
 	witnessKey witnessKey
+	signer     *configSigner
+	// fetchMutex allows one ConfigQuery per session at a time.
+	fetchMutex sync.Mutex
 
 	mutex sync.Mutex
 	// sessions is indexed by node ID.
@@ -84,6 +89,7 @@ type publication struct {
 // New returns a publisher that does not lead.
 func New(options Options) *Publisher {
 	p := &Publisher{options: options, witnessKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}}
+	p.signer = &configSigner{source: options.Config, authority: options.Authority, witnessKey: p.witnessKey, config: &revision.Config{}}
 	p.Collector = prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vasterline_controller_connected_pops",
 		Help: "PoPs that have a control connection to this replica.",
@@ -146,7 +152,7 @@ func (p *Publisher) updatePublication(update func(*publication) *publication) {
 		p.publication = new(*p.publication)
 	}
 	if p.publication = update(p.publication); p.publication != nil {
-		p.publication.round = &configRound{source: p.options.Config, witnessKey: p.witnessKey, term: p.publication.leadership.Term}
+		p.publication.round = &configRound{signer: p.signer, term: p.publication.leadership.Term}
 	}
 	for _, s := range p.sessions {
 		s.wakeSender()

@@ -11,6 +11,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
 )
 
 // minStagedObjectCount is the size from which a configuration takes several round trips to send.
@@ -19,9 +20,8 @@ const minStagedObjectCount = 1000
 // configRound encodes each configuration update once for all PoPs that hold the same version.
 // Otherwise a cold start would hold one copy of the whole configuration per PoP.
 type configRound struct {
-	source     ConfigSource
-	witnessKey witnessKey
-	term       uint64
+	signer *configSigner
+	term   uint64
 
 	mutex  sync.Mutex
 	frames []*configFrame
@@ -31,6 +31,7 @@ type configRound struct {
 type configFrame struct {
 	base, target *controlv1.ConfigVersion
 	data         bytes.Buffer
+	usedFeatures []string
 }
 
 func (r *configRound) getFrame(base *controlv1.ConfigVersion) (*configFrame, error) {
@@ -41,19 +42,17 @@ func (r *configRound) getFrame(base *controlv1.ConfigVersion) (*configFrame, err
 			return frame, nil
 		}
 	}
-	frame := &configFrame{base: base, target: base}
-	update := r.source.UpdateSince(base.GetGeneration(), base.GetRevision())
-	if update != nil {
-		frame.target = &controlv1.ConfigVersion{Generation: update.Generation, Revision: update.Revision}
+	message, update, err := r.signer.signUpdate(base, r.term)
+	if err != nil {
+		return nil, err
 	}
+	frame := &configFrame{base: base, target: message.Config.GetVersion(), usedFeatures: feature.ListUsed(update.GetPut()...)}
 	if base.GetRevision() == 0 && len(update.GetPut()) >= minStagedObjectCount {
 		if _, err := protodelim.MarshalTo(&frame.data, &controlv1.ControllerMessage{Topology: extractTopology(update)}); err != nil {
 			return nil, err
 		}
 	}
-	witness := &controlv1.Witness{ConfigVersion: frame.target, Term: r.term}
-	witness.Mac = r.witnessKey.computeMAC(witness)
-	if _, err := protodelim.MarshalTo(&frame.data, &controlv1.ControllerMessage{Config: update, ConfigBase: base, Witness: witness}); err != nil {
+	if _, err := protodelim.MarshalTo(&frame.data, message); err != nil {
 		return nil, err
 	}
 	r.frames = append(r.frames, frame)

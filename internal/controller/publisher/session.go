@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/store"
-	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/transport"
 	"vasterline.dev/vasterline/internal/wire"
@@ -42,12 +41,17 @@ type session struct {
 	nodeID uint64
 	pop    wire.PoPID
 	cancel context.CancelCauseFunc
+	closed <-chan struct{}
 	wake   chan struct{}
 	// software is nil until the first message.
 	software atomic.Pointer[vasterlinev1.Software]
 	// subscriber is stored by the receiver. Only the sender uses its fields.
-	subscriber    atomic.Pointer[subscriber]
-	traceCommands chan *controlv1.TraceCommand
+	subscriber atomic.Pointer[subscriber]
+	// commands passes the sender messages that need no subscription.
+	commands        chan *controlv1.ControllerMessage
+	heldConfigs     chan *controlv1.SignedConfig
+	expectsSnapshot atomic.Bool
+	confirmationID  atomic.Uint64
 	// pendingTraces maps the ID of each TraceCommand to the channel for its result.
 	pendingTraces sync.Map
 
@@ -58,11 +62,12 @@ type session struct {
 
 // subscriber is the state that a PoP has once it has processed everything sent in term.
 type subscriber struct {
-	term          uint64
-	configVersion *controlv1.ConfigVersion
-	hasWitness    bool
-	table         *route.Table
-	replicas      *controlv1.ControllerMessage
+	term           uint64
+	configVersion  *controlv1.ConfigVersion
+	hasWitness     bool
+	confirmationID uint64
+	table          *route.Table
+	replicas       *controlv1.ControllerMessage
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
@@ -71,7 +76,8 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 	nodeID := transport.GetPeer(conn).NodeID
 	s := &session{
 		Publisher: p, conn: conn, nodeID: nodeID, pop: p.waitForPoP(ctx, nodeID), cancel: cancel,
-		wake: make(chan struct{}, 1), traceCommands: make(chan *controlv1.TraceCommand), certificate: transport.GetPeerCertificate(conn),
+		wake: make(chan struct{}, 1), closed: ctx.Done(), certificate: transport.GetPeerCertificate(conn),
+		commands: make(chan *controlv1.ControllerMessage), heldConfigs: make(chan *controlv1.SignedConfig, 1),
 	}
 	if s.pop == 0 {
 		transport.Reject(conn, errNotEnrolled)
@@ -138,7 +144,7 @@ func (s *session) receiveMessages(ctx context.Context) error {
 	reader := bufio.NewReader(s.conn)
 	for {
 		var message controlv1.PopMessage
-		if err := (protodelim.UnmarshalOptions{MaxSize: maxPoPMessageBytes}).UnmarshalFrom(reader, &message); err != nil {
+		if err := s.readMessage(reader, &message); err != nil {
 			return err
 		}
 		if err := s.handleHello(message.GetHello()); err != nil {
@@ -149,6 +155,12 @@ func (s *session) receiveMessages(ctx context.Context) error {
 				return err
 			}
 		}
+		if id := message.ConfirmationId; id != 0 && s.confirmationID.Swap(id) != id {
+			s.wakeSender()
+		}
+		if config := message.GetHeldConfig(); config != nil {
+			s.handleHeldConfig(config)
+		}
 		if result := message.GetTraceResult(); result != nil {
 			s.handleTraceResult(result)
 		}
@@ -157,6 +169,18 @@ func (s *session) receiveMessages(ctx context.Context) error {
 			s.options.Planner.HandleReport(report)
 		}
 	}
+}
+
+// readMessage chooses the size limit once the message has begun to arrive.
+func (s *session) readMessage(reader *bufio.Reader, message *controlv1.PopMessage) error {
+	if _, err := reader.Peek(1); err != nil {
+		return err
+	}
+	options := protodelim.UnmarshalOptions{MaxSize: maxPoPMessageBytes}
+	if s.expectsSnapshot.Load() {
+		options.MaxSize = revision.MaxEncodedBytes
+	}
+	return options.UnmarshalFrom(reader, message)
 }
 
 func (s *session) handleSubscription(ctx context.Context, subscription *controlv1.Subscription) error {
@@ -184,95 +208,4 @@ func (s *session) handleSubscription(ctx context.Context, subscription *controlv
 	s.subscriber.Store(next)
 	s.wakeSender()
 	return nil
-}
-
-func (s *session) sendUpdates(ctx context.Context) error {
-	for {
-		if err := s.sendPublication(s.getPublication()); err != nil {
-			return err
-		}
-		select {
-		case <-s.wake:
-		case command := <-s.traceCommands:
-			if err := s.sendMessage(&controlv1.ControllerMessage{Trace: command}); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-func (s *session) sendPublication(latest *publication) error {
-	if latest == nil {
-		return s.sendLeadership(store.Leadership{})
-	}
-	err := s.sendLeadership(latest.leadership)
-	state := s.subscriber.Load()
-	if err != nil || state == nil || state.term != latest.leadership.Term {
-		return err
-	}
-	if err := s.sendConfig(state, latest.round); err != nil {
-		return err
-	}
-	return errors.Join(s.sendRoutes(state, latest.tables[s.pop]), s.sendReplicas(state), s.renewCertificate())
-}
-
-func (s *session) sendMessage(message *controlv1.ControllerMessage) error {
-	return transport.WriteMessage(s.conn, message)
-}
-
-func (s *session) sendLeadership(leadership store.Leadership) error {
-	if leadership == s.announced {
-		return nil
-	}
-	s.announced = leadership
-	return s.sendMessage(&controlv1.ControllerMessage{
-		Leadership: &controlv1.Leadership{Generation: uint32(leadership.Generation), Term: leadership.Term},
-	})
-}
-
-func (s *session) sendConfig(state *subscriber, round *configRound) error {
-	frame, err := round.getFrame(state.configVersion)
-	if err != nil || state.hasWitness && frame.target.Compare(frame.base) == 0 {
-		return err
-	}
-	state.configVersion, state.hasWitness = frame.target, true
-	_, err = s.conn.Write(frame.data.Bytes())
-	return err
-}
-
-func (s *session) sendRoutes(state *subscriber, table *route.Table) error {
-	if table == nil || state.table != nil && table.Epoch <= state.table.Epoch {
-		return nil
-	}
-	update := route.Diff(state.table, table)
-	state.table = table
-	return s.sendMessage(&controlv1.ControllerMessage{Routes: update})
-}
-
-func (s *session) sendReplicas(state *subscriber) error {
-	message := &controlv1.ControllerMessage{}
-	for _, member := range s.options.Cluster.Members() {
-		message.Replicas = append(message.Replicas, &controlv1.ReplicaEndpoint{Id: member.ID, Addresses: member.Addresses})
-	}
-	if proto.Equal(message, state.replicas) {
-		return nil
-	}
-	state.replicas = message
-	return s.sendMessage(message)
-}
-
-func (s *session) renewCertificate() error {
-	if !pki.NeedsRenewal(s.certificate) {
-		return nil
-	}
-	der, err := s.options.Authority.Issue(transport.GetPeer(s.conn), s.certificate.RawSubjectPublicKeyInfo)
-	if err != nil {
-		return err
-	}
-	if s.certificate, err = x509.ParseCertificate(der); err != nil {
-		return err
-	}
-	return s.sendMessage(&controlv1.ControllerMessage{Certificate: der})
 }

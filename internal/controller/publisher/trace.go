@@ -22,9 +22,9 @@ func (p *Publisher) RequestTrace(ctx context.Context, nodeID uint64, request *va
 	command, results := &controlv1.TraceCommand{Id: rand.Uint64(), Request: request}, make(chan *controlv1.TraceResult, 1)
 	s.pendingTraces.Store(command.Id, results)
 	defer s.pendingTraces.Delete(command.Id)
-	for commands := s.traceCommands; ; commands = nil {
+	for commands := s.commands; ; commands = nil {
 		select {
-		case commands <- command:
+		case commands <- &controlv1.ControllerMessage{Trace: command}:
 		case result := <-results:
 			if result.Response == nil {
 				return nil, errors.New(result.Error)

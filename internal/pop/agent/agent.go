@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +16,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/transport"
 )
@@ -48,19 +50,27 @@ type Agent struct {
 	storage *storage
 	// replicaUpdates carries each new member list to Run.
 	replicaUpdates chan []*controlv1.ReplicaEndpoint
+	// config is what the node has. It changes under mutex.
+	config atomic.Pointer[revision.Config]
+
+	requestedConfirmation, receivedConfirmation atomic.Uint64
+	confirmationRequests                        chan struct{}
 
 	// mutex also serializes the updates of the node.
 	mutex sync.Mutex
 	// leader is the only session whose updates are applied.
-	leader        *session
-	configVersion *controlv1.ConfigVersion
-	table         *route.Table
-	witness       *controlv1.Witness
+	leader  *session
+	table   *route.Table
+	witness *controlv1.Witness
+	// needsSnapshot is set when the leader encodes the held objects differently, as another build may.
+	needsSnapshot bool
 }
 
 // New gives the node its stored configuration and routes, unless they are damaged or rolled back.
 func New(options Options) *Agent {
 	a := &Agent{options: options, storage: newStorage(options), replicaUpdates: make(chan []*controlv1.ReplicaEndpoint)}
+	a.confirmationRequests = make(chan struct{}, 1)
+	a.config.Store(&revision.Config{})
 	if err := a.restoreState(); err != nil {
 		options.Logger.Warn("stored state is unusable; waiting for the controller", "error", err)
 	}
@@ -75,10 +85,10 @@ func (a *Agent) restoreState() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := a.options.Node.ApplyConfig(config); err != nil {
+	if err := a.updateNode(config.BuildDifference(a.GetConfig())); err != nil {
 		return err
 	}
-	a.configVersion = getVersion(config)
+	a.config.Store(config)
 	table, err := a.storage.loadRoutes()
 	if err != nil {
 		return err
@@ -87,12 +97,8 @@ func (a *Agent) restoreState() (err error) {
 		return err
 	}
 	a.table = table
-	a.options.Logger.Info("restored stored state", "revision", config.Revision, "epoch", table.Epoch)
+	a.options.Logger.Info("restored stored state", "revision", config.Version().Revision, "epoch", table.Epoch)
 	return nil
-}
-
-func getVersion(config *vasterlinev1.ConfigUpdate) *controlv1.ConfigVersion {
-	return &controlv1.ConfigVersion{Generation: config.Generation, Revision: config.Revision}
 }
 
 // Run keeps a connection to every replica until ctx ends, and then writes the remaining state.

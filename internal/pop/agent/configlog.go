@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -8,7 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/revision"
 )
 
 const (
@@ -18,18 +20,11 @@ const (
 	minDeltaBytes = 256 << 10
 )
 
-func encodeRecord(message proto.Message) []byte { return frameRecord(marshalMessage(message)) }
-
-// frameRecord returns the format version, the length-delimited body and a checksum of both.
-func frameRecord(body []byte) []byte {
+// encodeRecord returns the format version, the length-delimited message and a checksum of both.
+func encodeRecord(message proto.Message) []byte {
+	body, _ := proto.Marshal(message) // Only an invalid string fails, and stored messages have no strings.
 	record := protowire.AppendBytes([]byte{recordVersion}, body)
 	return binary.BigEndian.AppendUint64(record, xxhash.Sum64(record))
-}
-
-// marshalMessage cannot fail, because the agent stores only messages that it has decoded.
-func marshalMessage(message proto.Message) []byte {
-	data, _ := proto.Marshal(message)
-	return data
 }
 
 // parseRecord decodes the first record of data into message. ok is false if it is damaged or absent.
@@ -48,11 +43,7 @@ func parseRecord(data []byte, message proto.Message) (rest []byte, ok bool) {
 // configLog computes the content of the configuration file: a snapshot and the deltas after it.
 // A write then costs the size of its delta, not of the configuration. It does no I/O.
 type configLog struct {
-	generation uint32
-	revision   uint64
-	// objects holds each object as an encoded ConfigUpdate that puts it. Their concatenation decodes
-	// as one update, and the garbage collector need not scan them.
-	objects map[objectKey][]byte
+	config *revision.Config
 
 	// unwritten holds the records to append. It stays below deltaBudget, however slow the disk is.
 	unwritten []byte
@@ -60,43 +51,26 @@ type configLog struct {
 	deltaBudget int
 }
 
-type objectKey struct{ kind, name string }
-
-func getObjectKey(object *vasterlinev1.Object) (key objectKey) {
-	key.kind, key.name = object.GetKindAndName()
-	return key
-}
-
-func (l *configLog) applyUpdate(update *vasterlinev1.ConfigUpdate) {
-	if update.Full {
-		l.objects = make(map[objectKey][]byte, len(update.Put))
-	}
-	l.generation, l.revision = update.Generation, update.Revision
-	for _, object := range update.Deleted {
-		delete(l.objects, getObjectKey(object))
-	}
-	for index, object := range update.Put {
-		l.objects[getObjectKey(object)] = marshalMessage(&vasterlinev1.ConfigUpdate{Put: update.Put[index : index+1]})
+// replayFile returns the result of the records of data up to the first damaged one. It returns nil
+// without an intact snapshot.
+func replayFile(data []byte) (config *revision.Config) {
+	for {
+		update := &controlv1.SignedConfig{}
+		rest, ok := parseRecord(data, update)
+		if !ok || config == nil && !update.Full {
+			return config
+		}
+		next, err := cmp.Or(config, &revision.Config{}).ApplyUpdate(update)
+		if err != nil {
+			return config
+		}
+		config, data = next, rest
 	}
 }
 
-// replayFile loads the records of data up to the first damaged one, and returns their result. It
-// returns nil without an intact snapshot. The next update writes a new snapshot.
-func (l *configLog) replayFile(data []byte) *vasterlinev1.ConfigUpdate {
-	config := &vasterlinev1.ConfigUpdate{}
-	data, ok := parseRecord(data, config)
-	if !ok || !config.Full {
-		return nil
-	}
-	for ; ok; data, ok = parseRecord(data, config) {
-		l.applyUpdate(config)
-	}
-	parseRecord(l.encodeSnapshot(), config)
-	return config
-}
-
-func (l *configLog) appendUpdate(update *vasterlinev1.ConfigUpdate) {
-	l.applyUpdate(update)
+// appendUpdate takes the update that has led to config. The first one writes a new snapshot.
+func (l *configLog) appendUpdate(config *revision.Config, update *controlv1.SignedConfig) {
+	l.config = config
 	if update.Full {
 		l.requireSnapshot()
 		return
@@ -116,17 +90,9 @@ func (l *configLog) takeUnwritten() (data []byte, isSnapshot bool) {
 		data, l.unwritten = l.unwritten, nil
 		return data, false
 	}
-	data = l.encodeSnapshot()
+	data = encodeRecord(l.config.BuildStoredSnapshot())
 	// All PoPs get the same deltas. The random part keeps them from compacting at the same time.
 	budget := max(len(data), minDeltaBytes)
 	l.deltaBudget = budget/2 + rand.N(budget)
 	return data, true
-}
-
-func (l *configLog) encodeSnapshot() []byte {
-	body := marshalMessage(&vasterlinev1.ConfigUpdate{Generation: l.generation, Revision: l.revision, Full: true})
-	for _, object := range l.objects {
-		body = append(body, object...)
-	}
-	return frameRecord(body)
 }

@@ -10,11 +10,21 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/revision"
+	"vasterline.dev/vasterline/internal/wire"
 )
+
+func applyUpdate(t testing.TB, base *revision.Config, update *vasterlinev1.ConfigUpdate) (*revision.Config, *controlv1.SignedConfig) {
+	encoded, err := revision.EncodeUpdate(update)
+	require.NoError(t, err)
+	config, err := base.ApplyUpdate(encoded)
+	require.NoError(t, err)
+	return config, encoded
+}
 
 func TestConfigLogMatchesModelAcrossCompactions(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var log configLog
+	log := configLog{config: &revision.Config{}}
 	var file []byte
 	snapshotCount, expected := 0, map[string]uint64{}
 	for revision := range uint64(6001) {
@@ -27,7 +37,7 @@ func TestConfigLogMatchesModelAcrossCompactions(t *testing.T) {
 		} else {
 			update.Put, expected[name] = append(update.Put, site), revision
 		}
-		if log.appendUpdate(update); revision%200 != 0 {
+		if log.appendUpdate(applyUpdate(t, log.config, update)); revision%200 != 0 {
 			continue
 		}
 		data, isSnapshot := log.takeUnwritten()
@@ -36,7 +46,7 @@ func TestConfigLogMatchesModelAcrossCompactions(t *testing.T) {
 			snapshotCount++
 		}
 		file = append(file, data...)
-		config, actual := new(configLog).replayFile(file), map[string]uint64{}
+		config, actual := decodeFile(t, file), map[string]uint64{}
 		for _, object := range config.Put {
 			actual[object.GetSite().Name] = object.Revision
 		}
@@ -45,6 +55,12 @@ func TestConfigLogMatchesModelAcrossCompactions(t *testing.T) {
 		require.Less(t, len(file), 2*minDeltaBytes)
 	}
 	assert.Greater(t, snapshotCount, 2)
+}
+
+func decodeFile(t *testing.T, file []byte) *vasterlinev1.ConfigUpdate {
+	update, err := revision.DecodeUpdate(replayFile(file).BuildUpdate(wire.ConfigVersion{}))
+	require.NoError(t, err)
+	return update
 }
 
 func newFullUpdate(siteCount int) *vasterlinev1.ConfigUpdate {
@@ -59,17 +75,19 @@ func FuzzReplayFile(f *testing.F) {
 	snapshot := encodeRecord(newFullUpdate(2))
 	f.Add(snapshot)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		require.True(t, new(configLog).replayFile(slices.Concat(snapshot, data)).GetFull())
+		require.True(t, decodeFile(t, slices.Concat(snapshot, data)).GetFull())
 	})
 }
 
 func BenchmarkStorageWith9000Sites(b *testing.B) {
 	options := Options{DataDirectory: b.TempDir(), CredentialsDirectory: b.TempDir()}
-	s, full := newStorage(options), newFullUpdate(9000)
+	s, full, config := newStorage(options), newFullUpdate(9000), &revision.Config{}
 	storeRepeatedly := func(update *vasterlinev1.ConfigUpdate) func(*testing.B) {
+		next, encoded := applyUpdate(b, config, update)
+		config = next
 		return func(b *testing.B) {
 			for b.Loop() {
-				s.storeConfig(update, &controlv1.Witness{})
+				s.storeConfig(next, encoded, &controlv1.Witness{})
 				require.NoError(b, s.writeConfig())
 			}
 		}

@@ -96,13 +96,16 @@ func (c *testCluster) Changed() <-chan struct{} {
 	return c.changed
 }
 
-func (c *testCluster) UpdateSince(_ uint32, revision uint64) *vasterlinev1.ConfigUpdate {
+func (c *testCluster) PinState() func(uint32, uint64) *vasterlinev1.ConfigUpdate {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if revision >= uint64(len(c.sites)) {
-		return nil
+	sites := c.sites
+	return func(_ uint32, revision uint64) *vasterlinev1.ConfigUpdate {
+		if revision >= uint64(len(sites)) {
+			return nil
+		}
+		return &vasterlinev1.ConfigUpdate{Revision: uint64(len(sites)), Full: revision == 0, Put: sites[revision:]}
 	}
-	return &vasterlinev1.ConfigUpdate{Revision: uint64(len(c.sites)), Full: revision == 0, Put: c.sites[revision:]}
 }
 
 func (c *testCluster) Members() []store.Member {
@@ -229,7 +232,7 @@ func (n *testNode) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	if update.Full {
 		n.siteCount.Store(0)
 	}
-	n.siteCount.Add(int64(len(update.Put)))
+	n.siteCount.Add(int64(len(update.Put) - len(update.Deleted)))
 	n.revision.Store(int64(update.Revision))
 	n.updateCount.Add(1)
 	return nil

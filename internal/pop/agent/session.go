@@ -15,8 +15,10 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/feature"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/transport"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -27,8 +29,6 @@ const (
 	outageRedundancy = time.Second
 	// heartbeatInterval bounds the time until a restarted follower resets the connection.
 	heartbeatInterval = time.Second
-	// maxControllerMessageBytes holds the configuration of over a million sites.
-	maxControllerMessageBytes = 512 << 20
 )
 
 var errDeposed = errors.New("another replica leads in a later term")
@@ -42,9 +42,14 @@ type session struct {
 	cancel context.CancelCauseFunc
 	// subscriptions passes the sender a subscription when the replica leads, and nil when it resigns.
 	subscriptions chan *controlv1.Subscription
-	traceResults  chan *controlv1.TraceResult
+	// replies passes the sender the answers to commands.
+	replies chan *controlv1.PopMessage
 	// leadership is guarded by Agent.mutex.
 	leadership *controlv1.Leadership
+	// leaderConfig is the base of the leader's next update, and subscribedVersion the latest that the
+	// PoP had held when it subscribed. Only the receiver uses them.
+	leaderConfig      *revision.Config
+	subscribedVersion wire.ConfigVersion
 	// downPorts has a bit for each provider that was down in the last report. Only the sender uses it.
 	downPorts uint32
 	// sentWitness is the one in the last hello. Only the sender uses it.
@@ -56,7 +61,7 @@ func (a *Agent) runSession(ctx context.Context, conn net.Conn, logger *slog.Logg
 	defer cancel(nil)
 	s := &session{
 		Agent: a, conn: conn, logger: logger, cancel: cancel,
-		subscriptions: make(chan *controlv1.Subscription), traceResults: make(chan *controlv1.TraceResult),
+		subscriptions: make(chan *controlv1.Subscription), replies: make(chan *controlv1.PopMessage),
 	}
 	defer s.releaseLeader()
 	return transport.RunSession(ctx, conn, s.receiveMessages, s.sendMessages)
@@ -67,23 +72,25 @@ func (s *session) sendMessages(ctx context.Context) error {
 		return err
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportInterval), 2)
-	// reportChanges is nil unless the replica leads.
-	var reportChanges <-chan struct{}
+	// Both are nil unless the replica leads.
+	var reportChanges, confirmationRequests <-chan struct{}
 	for interval := heartbeatInterval; ; {
 		select {
 		case subscription := <-s.subscriptions:
-			if reportChanges = nil; subscription != nil {
-				reportChanges = s.options.Node.ReportChanges()
+			if reportChanges, confirmationRequests = nil, nil; subscription != nil {
+				reportChanges, confirmationRequests = s.options.Node.ReportChanges(), s.confirmationRequests
 				message := &controlv1.PopMessage{Kind: &controlv1.PopMessage_Subscription{Subscription: subscription}}
+				message.ConfirmationId = s.requestedConfirmation.Load()
 				if err := transport.WriteMessage(s.conn, message); err != nil {
 					return err
 				}
 			}
-		case result := <-s.traceResults:
-			if err := transport.WriteMessage(s.conn, &controlv1.PopMessage{Kind: &controlv1.PopMessage_TraceResult{TraceResult: result}}); err != nil {
+		case reply := <-s.replies:
+			if err := transport.WriteMessage(s.conn, reply); err != nil {
 				return err
 			}
 		case <-reportChanges:
+		case <-confirmationRequests:
 		// The jitter spreads out the PoPs that an election or outage has synchronized.
 		case <-time.After(interval*9/10 + rand.N(interval/5)):
 		case <-ctx.Done():
@@ -91,7 +98,7 @@ func (s *session) sendMessages(ctx context.Context) error {
 		if err := limiter.Wait(ctx); err != nil {
 			return err
 		}
-		message := &controlv1.PopMessage{}
+		message := &controlv1.PopMessage{ConfirmationId: s.requestedConfirmation.Load()}
 		if interval = heartbeatInterval; reportChanges != nil {
 			interval, message.Kind = reportInterval, &controlv1.PopMessage_Report{Report: s.buildReport()}
 		} else if s.getWitness() != s.sentWitness {
@@ -121,7 +128,7 @@ func (s *session) receiveMessages(ctx context.Context) error {
 	reader := bufio.NewReader(s.conn)
 	for {
 		message := &controlv1.ControllerMessage{}
-		err := protodelim.UnmarshalOptions{MaxSize: maxControllerMessageBytes}.UnmarshalFrom(reader, message)
+		err := protodelim.UnmarshalOptions{MaxSize: revision.MaxEncodedBytes}.UnmarshalFrom(reader, message)
 		if err == nil {
 			err = s.handleMessage(ctx, message)
 		}
@@ -135,6 +142,13 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 	if message.Trace.GetRequest() != nil {
 		go s.runTrace(ctx, message.Trace)
 		return nil
+	}
+	if message.ConfigQuery != nil {
+		held := s.GetConfig().BuildHeader()
+		if message.ConfigQuery.WithObjects {
+			held = s.GetConfig().BuildUpdate(wire.ConfigVersion{})
+		}
+		return sendValue(ctx, s.replies, &controlv1.PopMessage{Kind: &controlv1.PopMessage_HeldConfig{HeldConfig: held}})
 	}
 	if message.Leadership == nil {
 		if err := s.applyUpdate(message); err != nil || len(message.Replicas) == 0 {
@@ -181,7 +195,11 @@ func (s *session) followLeader(leadership *controlv1.Leadership) (*controlv1.Sub
 	}
 	s.leader, s.leadership = s, leadership
 	s.logger.Info("following the leader", "generation", leadership.Generation, "term", leadership.Term)
-	subscription := &controlv1.Subscription{Term: leadership.Term, ConfigVersion: s.configVersion, Witness: s.witness}
+	subscription := &controlv1.Subscription{Term: leadership.Term, Witness: s.witness}
+	s.leaderConfig, s.subscribedVersion = &revision.Config{}, wire.NewConfigVersion(s.witness.GetConfigVersion())
+	if held := s.GetConfig(); !held.IsEmpty() && !s.needsSnapshot {
+		s.leaderConfig, subscription.ConfigVersion = held, held.BuildHeader().GetVersion()
+	}
 	if s.table != nil {
 		subscription.InstalledRoutes = route.Diff(nil, s.table)
 	}
@@ -194,19 +212,18 @@ func (s *session) applyUpdate(message *controlv1.ControllerMessage) error {
 	if s.leader != s {
 		return errDeposed
 	}
-	if message.Topology != nil && s.configVersion == nil {
+	if message.Topology != nil && s.GetConfig().IsEmpty() {
 		if err := s.options.Node.ApplyConfig(message.Topology); err != nil {
 			return fmt.Errorf("apply the topology: %w", err)
 		}
 	}
 	if message.Config != nil {
-		if err := s.applyConfig(message); err != nil {
+		if err := s.applyLeaderConfig(message); err != nil {
 			return fmt.Errorf("apply revision %d: %w", message.Config.Revision, err)
 		}
 	}
-	if message.Witness != nil {
-		s.witness = message.Witness
-		s.storage.storeConfig(message.Config, message.Witness)
+	if message.ConfirmationId != 0 {
+		s.receivedConfirmation.Store(message.ConfirmationId)
 	}
 	if message.Routes != nil {
 		table, err := route.Apply(s.table, message.Routes)
@@ -222,22 +239,5 @@ func (s *session) applyUpdate(message *controlv1.ControllerMessage) error {
 	if message.Certificate != nil {
 		s.storage.storeCertificate(message.Certificate)
 	}
-	return nil
-}
-
-func (a *Agent) applyConfig(message *controlv1.ControllerMessage) error {
-	version := getVersion(message.Config)
-	if held := a.witness.GetConfigVersion(); version.Compare(held) < 0 {
-		return fmt.Errorf("this PoP has already held revision %d of generation %d", held.Revision, held.Generation)
-	}
-	if !message.Config.Full && message.ConfigBase.Compare(a.configVersion) != 0 {
-		return fmt.Errorf("its base is revision %d, expected %d", message.ConfigBase.GetRevision(), a.configVersion.GetRevision())
-	}
-	// A delta from nothing is the whole configuration, and must replace any discarded one.
-	message.Config.Full = message.Config.Full || a.configVersion == nil
-	if err := a.options.Node.ApplyConfig(message.Config); err != nil {
-		return err
-	}
-	a.configVersion = version
 	return nil
 }

@@ -15,9 +15,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
-	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/statefile"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -75,17 +76,17 @@ func (s *storage) loadWitness() (*controlv1.Witness, error) {
 
 // loadConfig refuses a configuration older than held: it could undo a revocation, a deny rule or
 // the move of a prefix that this PoP has already enforced.
-func (s *storage) loadConfig(held *controlv1.ConfigVersion) (*vasterlinev1.ConfigUpdate, error) {
+func (s *storage) loadConfig(held *controlv1.ConfigVersion) (*revision.Config, error) {
 	data, err := os.ReadFile(s.getConfigPath())
 	if err != nil {
 		return nil, err
 	}
-	config := s.log.replayFile(data)
+	config := replayFile(data)
 	if config == nil {
 		return nil, fmt.Errorf("%s is damaged", s.getConfigPath())
 	}
-	if getVersion(config).Compare(held) < 0 {
-		return nil, fmt.Errorf("%s has revision %d, but this PoP has held revision %d", s.getConfigPath(), config.Revision, held.Revision)
+	if wire.NewConfigVersion(held).IsAfter(config.Version()) {
+		return nil, fmt.Errorf("%s has revision %d, but this PoP has held revision %d", s.getConfigPath(), config.Version().Revision, held.Revision)
 	}
 	return config, nil
 }
@@ -98,13 +99,12 @@ func (s *storage) loadRoutes() (*route.Table, error) {
 	return route.Unmarshal(data)
 }
 
-// storeConfig writes update, which may be nil, and witness at once, without waiting for syncInterval.
-func (s *storage) storeConfig(update *vasterlinev1.ConfigUpdate, witness *controlv1.Witness) {
+// storeConfig writes update, which has led to config, and witness at once, without waiting for syncInterval.
+func (s *storage) storeConfig(config *revision.Config, update *controlv1.SignedConfig, witness *controlv1.Witness) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.witness = witness; update != nil {
-		s.log.appendUpdate(update)
-	}
+	s.witness = witness
+	s.log.appendUpdate(config, update)
 	s.wakeWriter()
 }
 

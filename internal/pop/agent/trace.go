@@ -16,5 +16,5 @@ func (s *session) runTrace(ctx context.Context, command *controlv1.TraceCommand)
 		result = &controlv1.TraceResult{Error: err.Error()}
 	}
 	result.Id = command.Id
-	_ = sendValue(ctx, s.traceResults, result) // The leader has its own timeout.
+	_ = sendValue(ctx, s.replies, &controlv1.PopMessage{Kind: &controlv1.PopMessage_TraceResult{TraceResult: result}}) // The leader has its own timeout.
 }

@@ -74,7 +74,7 @@ func (x TraceResult_IngressRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TraceResult_IngressRole.Descriptor instead.
 func (TraceResult_IngressRole) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5, 0}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // PopMessage goes from a PoP to a replica. An empty one is a heartbeat.
@@ -85,10 +85,13 @@ type PopMessage struct {
 	//	*PopMessage_Subscription
 	//	*PopMessage_Report
 	//	*PopMessage_TraceResult
+	//	*PopMessage_HeldConfig
 	//	*PopMessage_Hello
-	Kind          isPopMessage_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isPopMessage_Kind `protobuf_oneof:"kind"`
+	// Changes when the PoP starts or resumes from a pause. The leader echoes each new value.
+	ConfirmationId uint64 `protobuf:"varint,21,opt,name=confirmation_id,json=confirmationId,proto3" json:"confirmation_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PopMessage) Reset() {
@@ -155,6 +158,15 @@ func (x *PopMessage) GetTraceResult() *TraceResult {
 	return nil
 }
 
+func (x *PopMessage) GetHeldConfig() *SignedConfig {
+	if x != nil {
+		if x, ok := x.Kind.(*PopMessage_HeldConfig); ok {
+			return x.HeldConfig
+		}
+	}
+	return nil
+}
+
 func (x *PopMessage) GetHello() *Hello {
 	if x != nil {
 		if x, ok := x.Kind.(*PopMessage_Hello); ok {
@@ -162,6 +174,13 @@ func (x *PopMessage) GetHello() *Hello {
 		}
 	}
 	return nil
+}
+
+func (x *PopMessage) GetConfirmationId() uint64 {
+	if x != nil {
+		return x.ConfirmationId
+	}
+	return 0
 }
 
 type isPopMessage_Kind interface {
@@ -180,6 +199,11 @@ type PopMessage_TraceResult struct {
 	TraceResult *TraceResult `protobuf:"bytes,3,opt,name=trace_result,json=traceResult,proto3,oneof"`
 }
 
+type PopMessage_HeldConfig struct {
+	// Answers a ConfigQuery.
+	HeldConfig *SignedConfig `protobuf:"bytes,20,opt,name=held_config,json=heldConfig,proto3,oneof"`
+}
+
 type PopMessage_Hello struct {
 	Hello *Hello `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -189,6 +213,8 @@ func (*PopMessage_Subscription) isPopMessage_Kind() {}
 func (*PopMessage_Report) isPopMessage_Kind() {}
 
 func (*PopMessage_TraceResult) isPopMessage_Kind() {}
+
+func (*PopMessage_HeldConfig) isPopMessage_Kind() {}
 
 func (*PopMessage_Hello) isPopMessage_Kind() {}
 
@@ -321,11 +347,11 @@ func (x *Subscription) GetWitness() *Witness {
 }
 
 // ControllerMessage goes from a replica to a PoP. The PoP processes the fields in order. All but
-// `leadership` and `trace` follow a Subscription.
+// `leadership`, `trace` and `config_query` follow a Subscription.
 type ControllerMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
-	Config     *v1.ConfigUpdate       `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	Config     *SignedConfig          `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// The version that `config` applies to, unless that is full.
 	ConfigBase *ConfigVersion `protobuf:"bytes,3,opt,name=config_base,json=configBase,proto3" json:"config_base,omitempty"`
 	Witness    *Witness       `protobuf:"bytes,4,opt,name=witness,proto3" json:"witness,omitempty"`
@@ -338,9 +364,13 @@ type ControllerMessage struct {
 	Trace *TraceCommand `protobuf:"bytes,8,opt,name=trace,proto3" json:"trace,omitempty"`
 	// The providers, PoPs and classes, at revision 0, ahead of a PoP's first `config`. The PoP can then
 	// carry transit traffic while it downloads the sites. It is not stored.
-	Topology      *v1.ConfigUpdate `protobuf:"bytes,9,opt,name=topology,proto3" json:"topology,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Topology *v1.ConfigUpdate `protobuf:"bytes,9,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Has a message to itself.
+	ConfigQuery *ConfigQuery `protobuf:"bytes,20,opt,name=config_query,json=configQuery,proto3" json:"config_query,omitempty"`
+	// Echoes PopMessage.confirmation_id, after the configuration that was current when that arrived.
+	ConfirmationId uint64 `protobuf:"varint,21,opt,name=confirmation_id,json=confirmationId,proto3" json:"confirmation_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
@@ -380,7 +410,7 @@ func (x *ControllerMessage) GetLeadership() *Leadership {
 	return nil
 }
 
-func (x *ControllerMessage) GetConfig() *v1.ConfigUpdate {
+func (x *ControllerMessage) GetConfig() *SignedConfig {
 	if x != nil {
 		return x.Config
 	}
@@ -436,6 +466,65 @@ func (x *ControllerMessage) GetTopology() *v1.ConfigUpdate {
 	return nil
 }
 
+func (x *ControllerMessage) GetConfigQuery() *ConfigQuery {
+	if x != nil {
+		return x.ConfigQuery
+	}
+	return nil
+}
+
+func (x *ControllerMessage) GetConfirmationId() uint64 {
+	if x != nil {
+		return x.ConfirmationId
+	}
+	return 0
+}
+
+// ConfigQuery asks a PoP for the version and signature of its configuration.
+type ConfigQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WithObjects   bool                   `protobuf:"varint,1,opt,name=with_objects,json=withObjects,proto3" json:"with_objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigQuery) Reset() {
+	*x = ConfigQuery{}
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigQuery) ProtoMessage() {}
+
+func (x *ConfigQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigQuery.ProtoReflect.Descriptor instead.
+func (*ConfigQuery) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ConfigQuery) GetWithObjects() bool {
+	if x != nil {
+		return x.WithObjects
+	}
+	return false
+}
+
 type TraceCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -446,7 +535,7 @@ type TraceCommand struct {
 
 func (x *TraceCommand) Reset() {
 	*x = TraceCommand{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +547,7 @@ func (x *TraceCommand) String() string {
 func (*TraceCommand) ProtoMessage() {}
 
 func (x *TraceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +560,7 @@ func (x *TraceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceCommand.ProtoReflect.Descriptor instead.
 func (*TraceCommand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraceCommand) GetId() uint64 {
@@ -502,7 +591,7 @@ type TraceResult struct {
 
 func (x *TraceResult) Reset() {
 	*x = TraceResult{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +603,7 @@ func (x *TraceResult) String() string {
 func (*TraceResult) ProtoMessage() {}
 
 func (x *TraceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +616,7 @@ func (x *TraceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResult.ProtoReflect.Descriptor instead.
 func (*TraceResult) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TraceResult) GetId() uint64 {
@@ -569,7 +658,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +670,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +683,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leadership) GetGeneration() uint32 {
@@ -621,7 +710,7 @@ type ConfigVersion struct {
 
 func (x *ConfigVersion) Reset() {
 	*x = ConfigVersion{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +722,7 @@ func (x *ConfigVersion) String() string {
 func (*ConfigVersion) ProtoMessage() {}
 
 func (x *ConfigVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +735,7 @@ func (x *ConfigVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigVersion.ProtoReflect.Descriptor instead.
 func (*ConfigVersion) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfigVersion) GetGeneration() uint32 {
@@ -677,7 +766,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +778,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +791,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Witness) GetConfigVersion() *ConfigVersion {
@@ -737,7 +826,7 @@ type ReplicaEndpoint struct {
 
 func (x *ReplicaEndpoint) Reset() {
 	*x = ReplicaEndpoint{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +838,7 @@ func (x *ReplicaEndpoint) String() string {
 func (*ReplicaEndpoint) ProtoMessage() {}
 
 func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +851,7 @@ func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEndpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaEndpoint) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaEndpoint) GetId() uint64 {
@@ -793,7 +882,7 @@ type Enrollment struct {
 
 func (x *Enrollment) Reset() {
 	*x = Enrollment{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +894,7 @@ func (x *Enrollment) String() string {
 func (*Enrollment) ProtoMessage() {}
 
 func (x *Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +907,7 @@ func (x *Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
 func (*Enrollment) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enrollment) GetFormatVersion() uint32 {
@@ -853,13 +942,16 @@ var File_vasterline_control_v1_session_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\x97\x02\n" +
+	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/config.proto\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\x88\x03\n" +
 	"\n" +
 	"PopMessage\x12I\n" +
 	"\fsubscription\x18\x01 \x01(\v2#.vasterline.control.v1.SubscriptionH\x00R\fsubscription\x127\n" +
 	"\x06report\x18\x02 \x01(\v2\x1d.vasterline.control.v1.ReportH\x00R\x06report\x12G\n" +
-	"\ftrace_result\x18\x03 \x01(\v2\".vasterline.control.v1.TraceResultH\x00R\vtraceResult\x124\n" +
-	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05helloB\x06\n" +
+	"\ftrace_result\x18\x03 \x01(\v2\".vasterline.control.v1.TraceResultH\x00R\vtraceResult\x12F\n" +
+	"\vheld_config\x18\x14 \x01(\v2#.vasterline.control.v1.SignedConfigH\x00R\n" +
+	"heldConfig\x124\n" +
+	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05hello\x12'\n" +
+	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationIdB\x06\n" +
 	"\x04kind\"v\n" +
 	"\x05Hello\x123\n" +
 	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x128\n" +
@@ -868,12 +960,12 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
 	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x128\n" +
-	"\awitness\x18\x04 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\"\xa2\x04\n" +
+	"\awitness\x18\x04 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\"\x9a\x05\n" +
 	"\x11ControllerMessage\x12A\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2!.vasterline.control.v1.LeadershipR\n" +
-	"leadership\x123\n" +
-	"\x06config\x18\x02 \x01(\v2\x1b.vasterline.v1.ConfigUpdateR\x06config\x12E\n" +
+	"leadership\x12;\n" +
+	"\x06config\x18\x02 \x01(\v2#.vasterline.control.v1.SignedConfigR\x06config\x12E\n" +
 	"\vconfig_base\x18\x03 \x01(\v2$.vasterline.control.v1.ConfigVersionR\n" +
 	"configBase\x128\n" +
 	"\awitness\x18\x04 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\x12:\n" +
@@ -881,7 +973,11 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2&.vasterline.control.v1.ReplicaEndpointR\breplicas\x12 \n" +
 	"\vcertificate\x18\a \x01(\fR\vcertificate\x129\n" +
 	"\x05trace\x18\b \x01(\v2#.vasterline.control.v1.TraceCommandR\x05trace\x127\n" +
-	"\btopology\x18\t \x01(\v2\x1b.vasterline.v1.ConfigUpdateR\btopology\"U\n" +
+	"\btopology\x18\t \x01(\v2\x1b.vasterline.v1.ConfigUpdateR\btopology\x12E\n" +
+	"\fconfig_query\x18\x14 \x01(\v2\".vasterline.control.v1.ConfigQueryR\vconfigQuery\x12'\n" +
+	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\"0\n" +
+	"\vConfigQuery\x12!\n" +
+	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\"U\n" +
 	"\fTraceCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.vasterline.v1.TraceRequestR\arequest\"\x84\x02\n" +
@@ -934,55 +1030,59 @@ func file_vasterline_control_v1_session_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_vasterline_control_v1_session_proto_goTypes = []any{
 	(TraceResult_IngressRole)(0), // 0: vasterline.control.v1.TraceResult.IngressRole
 	(*PopMessage)(nil),           // 1: vasterline.control.v1.PopMessage
 	(*Hello)(nil),                // 2: vasterline.control.v1.Hello
 	(*Subscription)(nil),         // 3: vasterline.control.v1.Subscription
 	(*ControllerMessage)(nil),    // 4: vasterline.control.v1.ControllerMessage
-	(*TraceCommand)(nil),         // 5: vasterline.control.v1.TraceCommand
-	(*TraceResult)(nil),          // 6: vasterline.control.v1.TraceResult
-	(*Leadership)(nil),           // 7: vasterline.control.v1.Leadership
-	(*ConfigVersion)(nil),        // 8: vasterline.control.v1.ConfigVersion
-	(*Witness)(nil),              // 9: vasterline.control.v1.Witness
-	(*ReplicaEndpoint)(nil),      // 10: vasterline.control.v1.ReplicaEndpoint
-	(*Enrollment)(nil),           // 11: vasterline.control.v1.Enrollment
-	(*Report)(nil),               // 12: vasterline.control.v1.Report
-	(*v1.Software)(nil),          // 13: vasterline.v1.Software
-	(*RouteUpdate)(nil),          // 14: vasterline.control.v1.RouteUpdate
-	(*v1.ConfigUpdate)(nil),      // 15: vasterline.v1.ConfigUpdate
-	(*v1.TraceRequest)(nil),      // 16: vasterline.v1.TraceRequest
-	(*v1.TraceResponse)(nil),     // 17: vasterline.v1.TraceResponse
+	(*ConfigQuery)(nil),          // 5: vasterline.control.v1.ConfigQuery
+	(*TraceCommand)(nil),         // 6: vasterline.control.v1.TraceCommand
+	(*TraceResult)(nil),          // 7: vasterline.control.v1.TraceResult
+	(*Leadership)(nil),           // 8: vasterline.control.v1.Leadership
+	(*ConfigVersion)(nil),        // 9: vasterline.control.v1.ConfigVersion
+	(*Witness)(nil),              // 10: vasterline.control.v1.Witness
+	(*ReplicaEndpoint)(nil),      // 11: vasterline.control.v1.ReplicaEndpoint
+	(*Enrollment)(nil),           // 12: vasterline.control.v1.Enrollment
+	(*Report)(nil),               // 13: vasterline.control.v1.Report
+	(*SignedConfig)(nil),         // 14: vasterline.control.v1.SignedConfig
+	(*v1.Software)(nil),          // 15: vasterline.v1.Software
+	(*RouteUpdate)(nil),          // 16: vasterline.control.v1.RouteUpdate
+	(*v1.ConfigUpdate)(nil),      // 17: vasterline.v1.ConfigUpdate
+	(*v1.TraceRequest)(nil),      // 18: vasterline.v1.TraceRequest
+	(*v1.TraceResponse)(nil),     // 19: vasterline.v1.TraceResponse
 }
 var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	3,  // 0: vasterline.control.v1.PopMessage.subscription:type_name -> vasterline.control.v1.Subscription
-	12, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
-	6,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
-	2,  // 3: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
-	13, // 4: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
-	9,  // 5: vasterline.control.v1.Hello.witness:type_name -> vasterline.control.v1.Witness
-	8,  // 6: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	14, // 7: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
-	9,  // 8: vasterline.control.v1.Subscription.witness:type_name -> vasterline.control.v1.Witness
-	7,  // 9: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
-	15, // 10: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.v1.ConfigUpdate
-	8,  // 11: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
-	9,  // 12: vasterline.control.v1.ControllerMessage.witness:type_name -> vasterline.control.v1.Witness
-	14, // 13: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
-	10, // 14: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	5,  // 15: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
-	15, // 16: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
-	16, // 17: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
-	17, // 18: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
-	0,  // 19: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	8,  // 20: vasterline.control.v1.Witness.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	10, // 21: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
+	7,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
+	14, // 3: vasterline.control.v1.PopMessage.held_config:type_name -> vasterline.control.v1.SignedConfig
+	2,  // 4: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
+	15, // 5: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
+	10, // 6: vasterline.control.v1.Hello.witness:type_name -> vasterline.control.v1.Witness
+	9,  // 7: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	16, // 8: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
+	10, // 9: vasterline.control.v1.Subscription.witness:type_name -> vasterline.control.v1.Witness
+	8,  // 10: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
+	14, // 11: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
+	9,  // 12: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
+	10, // 13: vasterline.control.v1.ControllerMessage.witness:type_name -> vasterline.control.v1.Witness
+	16, // 14: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
+	11, // 15: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	6,  // 16: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
+	17, // 17: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
+	5,  // 18: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
+	18, // 19: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
+	19, // 20: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
+	0,  // 21: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
+	9,  // 22: vasterline.control.v1.Witness.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	11, // 23: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_session_proto_init() }
@@ -990,12 +1090,14 @@ func file_vasterline_control_v1_session_proto_init() {
 	if File_vasterline_control_v1_session_proto != nil {
 		return
 	}
+	file_vasterline_control_v1_config_proto_init()
 	file_vasterline_control_v1_report_proto_init()
 	file_vasterline_control_v1_routes_proto_init()
 	file_vasterline_control_v1_session_proto_msgTypes[0].OneofWrappers = []any{
 		(*PopMessage_Subscription)(nil),
 		(*PopMessage_Report)(nil),
 		(*PopMessage_TraceResult)(nil),
+		(*PopMessage_HeldConfig)(nil),
 		(*PopMessage_Hello)(nil),
 	}
 	type x struct{}
@@ -1004,7 +1106,7 @@ func file_vasterline_control_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_session_proto_rawDesc), len(file_vasterline_control_v1_session_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,121 @@
+package publisher
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/feature"
+	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/transport"
+)
+
+func (s *session) sendUpdates(ctx context.Context) error {
+	for {
+		confirmationID := s.confirmationID.Load() // It confirms only a publication that is read after it.
+		if err := s.sendPublication(s.getPublication(), confirmationID); err != nil {
+			return err
+		}
+		select {
+		case <-s.wake:
+		case command := <-s.commands:
+			if err := s.sendMessage(command); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *session) sendPublication(latest *publication, confirmationID uint64) error {
+	if latest == nil {
+		return s.sendLeadership(store.Leadership{})
+	}
+	err := s.sendLeadership(latest.leadership)
+	state := s.subscriber.Load()
+	if err != nil || state == nil || state.term != latest.leadership.Term {
+		return err
+	}
+	if err := s.sendConfig(state, latest.round); err != nil {
+		return err
+	}
+	return errors.Join(s.sendConfirmation(state, confirmationID), s.sendRoutes(state, latest.tables[s.pop]), s.sendReplicas(state), s.renewCertificate())
+}
+
+func (s *session) sendMessage(message *controlv1.ControllerMessage) error {
+	return transport.WriteMessage(s.conn, message)
+}
+
+func (s *session) sendLeadership(leadership store.Leadership) error {
+	if leadership == s.announced {
+		return nil
+	}
+	s.announced = leadership
+	return s.sendMessage(&controlv1.ControllerMessage{
+		Leadership: &controlv1.Leadership{Generation: uint32(leadership.Generation), Term: leadership.Term},
+	})
+}
+
+func (s *session) sendConfig(state *subscriber, round *configRound) error {
+	frame, err := round.getFrame(state.configVersion)
+	if err != nil || state.hasWitness && frame.target.Compare(frame.base) == 0 {
+		return err
+	}
+	// Version 0.1.0 would ignore the fields that it does not know.
+	if missing := feature.ListMissing(frame.usedFeatures, s.software.Load().GetFeatures()); len(missing) > 0 {
+		return fmt.Errorf("revision %d needs features that the PoP lacks: %v", frame.target.Revision, missing)
+	}
+	state.configVersion, state.hasWitness = frame.target, true
+	_, err = s.conn.Write(frame.data.Bytes())
+	return err
+}
+
+func (s *session) sendConfirmation(state *subscriber, id uint64) error {
+	if id == state.confirmationID {
+		return nil
+	}
+	state.confirmationID = id
+	return s.sendMessage(&controlv1.ControllerMessage{ConfirmationId: id})
+}
+
+func (s *session) sendRoutes(state *subscriber, table *route.Table) error {
+	if table == nil || state.table != nil && table.Epoch <= state.table.Epoch {
+		return nil
+	}
+	update := route.Diff(state.table, table)
+	state.table = table
+	return s.sendMessage(&controlv1.ControllerMessage{Routes: update})
+}
+
+func (s *session) sendReplicas(state *subscriber) error {
+	message := &controlv1.ControllerMessage{}
+	for _, member := range s.options.Cluster.Members() {
+		message.Replicas = append(message.Replicas, &controlv1.ReplicaEndpoint{Id: member.ID, Addresses: member.Addresses})
+	}
+	if proto.Equal(message, state.replicas) {
+		return nil
+	}
+	state.replicas = message
+	return s.sendMessage(message)
+}
+
+func (s *session) renewCertificate() error {
+	if !pki.NeedsRenewal(s.certificate) {
+		return nil
+	}
+	der, err := s.options.Authority.Issue(transport.GetPeer(s.conn), s.certificate.RawSubjectPublicKeyInfo)
+	if err != nil {
+		return err
+	}
+	if s.certificate, err = x509.ParseCertificate(der); err != nil {
+		return err
+	}
+	return s.sendMessage(&controlv1.ControllerMessage{Certificate: der})
+}

@@ -1,0 +1,63 @@
+package publisher
+
+import (
+	"sync"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/revision"
+)
+
+// configSigner keeps the hash tree of the committed configuration, and signs each published revision once.
+type configSigner struct {
+	source     ConfigSource
+	authority  *pki.Authority
+	witnessKey witnessKey
+
+	mutex   sync.Mutex
+	config  *revision.Config
+	witness *controlv1.Witness
+}
+
+// signUpdate returns the message that takes a PoP from base to the current revision, and the update
+// in it. The update is empty if base is current.
+func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*controlv1.ControllerMessage, *vasterlinev1.ConfigUpdate, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	getUpdateSince := s.source.PinState()
+	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term); err != nil {
+		return nil, nil, err
+	}
+	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, Witness: s.witness}
+	update := getUpdateSince(base.GetGeneration(), base.GetRevision())
+	if update == nil {
+		return message, nil, nil
+	}
+	encoded, err := revision.EncodeUpdate(update)
+	message.Config, encoded.Signature = encoded, message.Config.Signature
+	return message, update, err
+}
+
+// signRevision applies step, which may be nil, and signs the result with a witness of term.
+func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64) error {
+	next := s.config
+	if step != nil {
+		encoded, err := revision.EncodeUpdate(step)
+		if err != nil {
+			return err
+		}
+		if next, err = next.ApplyUpdate(encoded); err != nil {
+			return err
+		}
+	} else if s.witness.GetTerm() == term {
+		return nil
+	}
+	witness := &controlv1.Witness{ConfigVersion: next.BuildHeader().GetVersion(), Term: term}
+	witness.Mac = s.witnessKey.computeMAC(witness)
+	next, err := next.Sign(s.authority, witness)
+	if err == nil {
+		s.config, s.witness = next, witness
+	}
+	return err
+}

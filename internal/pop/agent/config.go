@@ -1,0 +1,80 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/revision"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// GetConfig implements spread.Store.
+func (a *Agent) GetConfig() *revision.Config { return a.config.Load() }
+
+// AdoptConfig implements spread.Store. config must be signed and verified.
+func (a *Agent) AdoptConfig(config *revision.Config) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	witness, err := config.ParseWitness()
+	if err != nil || !config.Version().IsAfter(a.GetConfig().Version()) {
+		return err
+	}
+	return a.replaceConfig(config, witness)
+}
+
+// RequestConfirmation implements spread.Store.
+func (a *Agent) RequestConfirmation() {
+	a.requestedConfirmation.Add(1)
+	select {
+	case a.confirmationRequests <- struct{}{}:
+	default:
+	}
+}
+
+// IsConfirmed implements spread.Store.
+func (a *Agent) IsConfirmed() bool {
+	return a.receivedConfirmation.Load() == a.requestedConfirmation.Load()
+}
+
+// replaceConfig gives the node only what has changed, also when config came as a snapshot.
+func (a *Agent) replaceConfig(config *revision.Config, witness *controlv1.Witness) error {
+	previous := a.GetConfig()
+	difference := config.BuildDifference(previous)
+	if config.GetStatus() != previous.GetStatus() {
+		if err := a.updateNode(difference); err != nil {
+			return err
+		}
+	}
+	a.config.Store(config)
+	a.witness = witness
+	a.storage.storeConfig(config, difference, witness)
+	return nil
+}
+
+func (a *Agent) updateNode(encoded *controlv1.SignedConfig) error {
+	update, err := revision.DecodeUpdate(encoded)
+	if err != nil {
+		return err
+	}
+	return a.options.Node.ApplyConfig(update)
+}
+
+// applyLeaderConfig follows the leader's sequence of updates in s.leaderConfig, because a peer may
+// have taken the node further. The connection authenticates the leader.
+func (s *session) applyLeaderConfig(message *controlv1.ControllerMessage) error {
+	if s.subscribedVersion.IsAfter(wire.NewConfigVersion(message.Config)) {
+		return fmt.Errorf("this PoP has already held %v", s.subscribedVersion)
+	}
+	if base := wire.NewConfigVersion(message.ConfigBase); !message.Config.Full && base != s.leaderConfig.Version() {
+		return fmt.Errorf("its base is %v, expected %v", base, s.leaderConfig.Version())
+	}
+	next, err := s.leaderConfig.ApplyUpdate(message.Config)
+	if s.needsSnapshot = errors.Is(err, revision.ErrWrongDigest); err != nil {
+		return err
+	}
+	if s.leaderConfig = next; s.GetConfig().Version().IsAfter(next.Version()) {
+		return nil
+	}
+	return s.replaceConfig(next, message.Witness)
+}
