@@ -112,7 +112,7 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		installer.submitAssignment(assignment)
 		forwarder, err := edge.New(edge.Options{
 			PrivateKey: noiseKey, Assignment: assignment, OnAssignment: installer.submitAssignment, FetchRoutes: true,
-			Queues: device.Queues(), Address: config.Listen,
+			Queues: device.Queues(), Uplinks: []edge.Uplink{{Address: config.Listen}},
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})
 		if err != nil {

@@ -84,7 +84,7 @@ func gatherEdgeMetrics(t *testing.T) metricFamilies {
 	require.NoError(t, err)
 	node, err := edge.New(edge.Options{
 		PrivateKey: key, Assignment: &vasterlinev1.Assignment{}, Queues: []tun.Queue{tun.NewMemoryQueue(func([]byte) {})},
-		Address: newTestHost(t).getAddress(0), Listen: udpio.Listen, Logger: newLogger(nodeconfig.Common{}, t.Output()),
+		Uplinks: []edge.Uplink{{Address: newTestHost(t).getAddress(0)}}, Listen: udpio.Listen, Logger: newLogger(nodeconfig.Common{}, t.Output()),
 	})
 	require.NoError(t, err)
 	var running sync.WaitGroup

@@ -30,12 +30,12 @@ func (r *receiver) requestChunks() time.Duration {
 	next := link.Never
 	for _, source := range r.uplinks {
 		state := &source.download
-		if state.announcedDigest == state.fetchedDigest || source.peer.Selection().Quality() == link.Down {
+		if state.announcedDigest == state.fetchedDigest || source.getPeer().Selection().Quality() == link.Down {
 			continue
 		}
 		if r.Now() >= state.nextRequestAt {
 			request := wire.AssignmentRequest{Offset: uint32(len(state.data)), WithRoutes: r.node.options.FetchRoutes}
-			r.SendControl(source.peer, wire.RecordMessage, wire.AppendMessage(nil, request))
+			r.SendControl(source.getPeer(), wire.RecordMessage, wire.AppendMessage(nil, request))
 			state.nextRequestAt = r.Now() + chunkRetryInterval
 		}
 		next = min(next, state.nextRequestAt)

@@ -7,7 +7,6 @@ import (
 	"crypto/ecdh"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +32,11 @@ type Options struct {
 	// FetchRoutes keeps Assignment.Routes current too.
 	FetchRoutes bool
 	// Queues are closed by Run.
-	Queues         []tun.Queue
-	Address        netip.AddrPort
+	Queues []tun.Queue
+	// Uplinks defaults to one zero Uplink.
+	Uplinks []Uplink
+	// SocketMark is udpio.Options.Mark.
+	SocketMark     uint32
 	WakeInterval   time.Duration
 	DisableOffload bool
 	Listen         udpio.ListenFunc
@@ -63,25 +65,24 @@ type Node struct {
 	sentCount, receivedCount, switchCount atomic.Uint64
 }
 
-// New opens the node's socket.
+// New opens the node's sockets.
 func New(options Options) (*Node, error) {
 	if len(options.Queues) < 1 || len(options.Queues) > MaxQueueCount {
 		return nil, fmt.Errorf("TUN queue count %d is not between 1 and %d", len(options.Queues), MaxQueueCount)
 	}
-	conns, err := options.Listen(udpio.Options{
-		Addresses:      []netip.AddrPort{options.Address},
-		WorkerCount:    1,
-		WakeInterval:   options.WakeInterval,
-		DisableOffload: options.DisableOffload,
-	})
+	if len(options.Uplinks) == 0 {
+		options.Uplinks = []Uplink{{}}
+	}
+	conn, err := listenOnUplinks(options.Listen, options.Uplinks,
+		udpio.Options{Mark: options.SocketMark, WakeInterval: options.WakeInterval, DisableOffload: options.DisableOffload})
 	if err != nil {
 		return nil, err
 	}
 	node := &Node{
 		options:     options,
 		site:        wire.SiteID(options.Assignment.GetSiteId()),
-		conn:        conns[0],
-		mesh:        mesh.NewNode(mesh.Options{PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment}),
+		conn:        conn,
+		mesh:        mesh.NewNode(mesh.Options{PrivateKey: options.PrivateKey, Conns: []udpio.Conn{conn}, Environment: options.Environment}),
 		assignments: make(chan *vasterlinev1.Assignment, 1),
 	}
 	inbound := &receiver{node: node, queue: options.Queues[0]}
@@ -119,5 +120,5 @@ func (n *Node) Run(ctx context.Context) error {
 // IsReady reports whether the edge has a working session with a PoP that is ready.
 func (n *Node) IsReady() bool {
 	active := n.active.Load()
-	return active != nil && active.isReady.Load() && active.peer.Selection().Quality() > link.Down
+	return active != nil && active.isReady.Load() && active.getPeer().Selection().Quality() > link.Down
 }

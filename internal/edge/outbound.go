@@ -77,18 +77,18 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 	}
 	treatment := s.node.treatments.byLabel[s.flow.Label(s.node.site)]
 	isDiverted := treatment&wire.TreatmentDiverted != 0
-	if isDiverted || treatment&wire.TreatmentExpedited != 0 && active.peer.Selection().IsSilent() {
+	if isDiverted || treatment&wire.TreatmentExpedited != 0 && active.getPeer().Selection().IsSilent() {
 		switch standby := s.node.standby.Load(); {
-		case standby == nil || standby == active || standby.peer.Selection().Quality() <= link.Suspect:
+		case standby == nil || standby == active || standby.getPeer().Selection().Quality() <= link.Suspect:
 			treatment &^= wire.TreatmentDiverted
 		case isDiverted:
-			s.SendPacket(standby.peer, treatment&^wire.TreatmentDiverted, packet)
+			s.SendPacket(standby.getPeer(), treatment&^wire.TreatmentDiverted, packet)
 		default:
 			packet = s.TagPacket(packet)
-			s.SendPacket(standby.peer, treatment|wire.TreatmentSecondCopy, packet)
+			s.SendPacket(standby.getPeer(), treatment|wire.TreatmentSecondCopy, packet)
 		}
 	}
-	s.SendPacket(active.peer, treatment, packet)
+	s.SendPacket(active.getPeer(), treatment, packet)
 	return drop.None
 }
 

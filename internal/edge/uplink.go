@@ -24,7 +24,7 @@ const (
 type uplink struct {
 	id        uint32
 	name      string
-	peer      *mesh.Peer
+	peers     mesh.UplinkSet
 	config    mesh.PeerConfig
 	isDrained bool
 	isReady   atomic.Bool
@@ -35,16 +35,29 @@ type uplink struct {
 	download download
 }
 
+// getPeer returns the peer on the best uplink.
+func (u *uplink) getPeer() *mesh.Peer { return u.peers.GetBestPeer() }
+
+func (u *uplink) configurePeers() {
+	for _, peer := range u.peers.ListPeers() {
+		config := u.config
+		for provider := range config.Addresses {
+			config.Addresses[provider].LocalIndex = int(peer.Uplink().Index)
+		}
+		peer.Configure(&config)
+	}
+}
+
 // computeScore ranks the uplink. Greater is better.
 func (u *uplink) computeScore() int {
-	quality, score := u.peer.Selection().Quality(), 0
+	quality, score := u.getPeer().Selection().Quality(), 0
 	for _, criterion := range [...]bool{
 		quality > link.Suspect,
 		u.isReady.Load(),
 		quality > link.Lossy,
 		u.retireAt == link.Never,
 		!u.isDrained,
-		!u.peer.Selection().IsPeerRecovering(),
+		!u.getPeer().Selection().IsPeerRecovering(),
 	} {
 		score <<= 1
 		if criterion {
@@ -59,13 +72,13 @@ func (u *uplink) computeScore() int {
 func (r *receiver) confirmSwitch(best *uplink) *uplink {
 	active := r.node.active.Load()
 	if active == best || !slices.Contains(r.uplinks, active) || best.statusAt == r.Now() ||
-		!active.isReady.Load() || active.peer.Selection().Quality() <= link.Lossy {
+		!active.isReady.Load() || active.getPeer().Selection().Quality() <= link.Lossy {
 		r.unconfirmed = nil
 		return best
 	}
 	if r.unconfirmed != best {
 		r.unconfirmed = best
-		best.peer.CheckPaths()
+		best.getPeer().CheckPaths()
 	}
 	return active
 }
@@ -97,7 +110,7 @@ func (r *receiver) selectUplink() {
 		}
 		if interval *= time.Duration(current.config.Providers.Len()); interval != current.config.Profile.ProbeInterval {
 			current.config.Profile.ProbeInterval = interval
-			current.peer.Configure(&current.config)
+			current.configurePeers()
 		}
 	}
 }
@@ -116,11 +129,13 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 			continue
 		}
 		assigned := &uplink{id: endpoint.GetId(), name: endpoint.GetName()}
-		if index := slices.IndexFunc(previous, func(u *uplink) bool { return u.peer.PublicKey() == publicKey }); index >= 0 {
+		if index := slices.IndexFunc(previous, func(u *uplink) bool { return u.getPeer().PublicKey() == publicKey }); index >= 0 {
 			assigned = previous[index]
 			previous = slices.Delete(previous, index, index+1)
 		} else {
-			assigned.peer = r.node.mesh.NewPeer(publicKey, mesh.RoleUplink, assigned)
+			for index, configured := range r.node.options.Uplinks {
+				assigned.peers.AddPeer(r.node.mesh.NewUplinkPeer(publicKey, wire.Uplink{Index: uint8(index), IsMetered: configured.IsMetered}, mesh.RoleUplink, assigned))
+			}
 		}
 		assigned.config, assigned.isDrained, assigned.retireAt = config, endpoint.GetDrained(), link.Never
 		r.uplinks = append(r.uplinks, assigned)
@@ -144,7 +159,9 @@ func (r *receiver) retireUplinks() time.Duration {
 			next = min(next, current.retireAt)
 			return false
 		}
-		r.node.mesh.RemovePeer(current.peer)
+		for _, peer := range current.peers.ListPeers() {
+			r.node.mesh.RemovePeer(peer)
+		}
 		return true
 	})
 	if len(r.uplinks) != previousCount {

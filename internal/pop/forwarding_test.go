@@ -62,7 +62,7 @@ func (c *chain) addEdge(id uint32, uplink *v1.Pop) *tun.MemoryQueue {
 	queue := tun.NewMemoryQueue(func(packet []byte) { c.deliveredSizes <- len(packet) })
 	node, err := edge.New(edge.Options{
 		PrivateKey: key, Assignment: &v1.Assignment{SiteId: id, Pops: []*v1.PopEndpoint{v1.NewPopEndpoint(uplink, nil)}},
-		Queues: []tun.Queue{queue}, Address: loopback, Listen: udpio.Listen, Logger: slog.New(slog.DiscardHandler),
+		Queues: []tun.Queue{queue}, Uplinks: []edge.Uplink{{Address: loopback}}, Listen: udpio.Listen, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
 	site := &v1.Site{Name: fmt.Sprint("site", id), Id: id, Identity: identity, Tenant: "tenant", Pops: []string{uplink.Name}, Prefixes: []string{fmt.Sprintf("10.0.0.%d/32", id)}}

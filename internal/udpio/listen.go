@@ -41,8 +41,8 @@ type socketGroup struct {
 }
 
 func (g *socketGroup) openSockets() (err error) {
-	for _, address := range g.options.Addresses {
-		if err := g.bindAddress(address); err != nil {
+	for index := range g.options.Addresses {
+		if err := g.bindAddress(index); err != nil {
 			return err
 		}
 	}
@@ -57,7 +57,8 @@ func (g *socketGroup) openSockets() (err error) {
 	return nil
 }
 
-func (g *socketGroup) bindAddress(address netip.AddrPort) error {
+func (g *socketGroup) bindAddress(addressIndex int) error {
+	address := g.options.Addresses[addressIndex]
 	if !address.Addr().IsValid() {
 		address = netip.AddrPortFrom(netip.IPv6Unspecified(), address.Port())
 		if !mmsg.HasIPv6() {
@@ -69,22 +70,40 @@ func (g *socketGroup) bindAddress(address netip.AddrPort) error {
 	if address.Addr().IsUnspecified() && address.Port() != 0 {
 		cache = new(sourceCache)
 	}
-	workerCount, socketCount := len(g.conns), len(g.conns)
-	if g.options.SeparateExpedited {
-		socketCount *= 2
+	options := mmsg.Options{Address: address, Mark: g.options.Mark, Offload: !g.options.DisableOffload, PacketInfo: cache != nil, BufferSize: socketBufferSize}
+	if g.options.Interfaces != nil {
+		options.Device = g.options.Interfaces[addressIndex]
 	}
-	sockets, err := mmsg.OpenGroup(
-		mmsg.Options{Address: address, Offload: !g.options.DisableOffload, PacketInfo: cache != nil, BufferSize: socketBufferSize},
-		socketCount, buildSteeringProgram(workerCount, g.options.SeparateExpedited))
+	sockets, err := g.openAddress(options)
 	if err != nil {
 		return err
 	}
 	for index, conn := range g.conns {
 		conn.sockets = append(conn.sockets, sockets[index])
 		if g.options.SeparateExpedited {
-			conn.sockets = slices.Insert(conn.sockets, len(g.addresses), sockets[workerCount+index])
+			conn.sockets = slices.Insert(conn.sockets, len(g.addresses), sockets[len(g.conns)+index])
 		}
 	}
 	g.addresses, g.sourceCaches = append(g.addresses, sockets[0].LocalAddress()), append(g.sourceCaches, cache)
 	return nil
+}
+
+func (g *socketGroup) openAddress(options mmsg.Options) ([]*mmsg.Socket, error) {
+	workerCount, socketCount := len(g.conns), len(g.conns)
+	if g.options.SeparateExpedited {
+		socketCount *= 2
+	}
+	if g.options.AllowsMissing && socketCount == 1 {
+		socket, err := mmsg.OpenOrDefer(options)
+		return []*mmsg.Socket{socket}, err
+	}
+	return mmsg.OpenGroup(options, socketCount, buildSteeringProgram(workerCount, g.options.SeparateExpedited))
+}
+
+func (c *socketConn) Rebind(addressIndex int) error {
+	return errors.Join(c.sockets[addressIndex].Rebind(), c.poller.RestoreSockets())
+}
+
+func (c *socketConn) GetBinding(addressIndex int) (netip.AddrPort, error) {
+	return c.sockets[addressIndex].LocalAddress(), c.sockets[addressIndex].BindError()
 }

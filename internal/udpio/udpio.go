@@ -54,11 +54,26 @@ type BufferSelector interface {
 	SelectBuffers(index int)
 }
 
+// Rebinder is a Conn with one socket per address, which it can replace. Any goroutine may call it.
+type Rebinder interface {
+	// Rebind replaces a socket. An ephemeral port changes.
+	Rebind(addressIndex int) error
+	// GetBinding returns the current address of a socket, or why it has none.
+	GetBinding(addressIndex int) (netip.AddrPort, error)
+}
+
 // Options describes the sockets of a node.
 type Options struct {
 	// Addresses to bind. Port 0 binds an ephemeral port. The zero value binds an ephemeral port on
 	// all IPv4 and IPv6 addresses.
 	Addresses []netip.AddrPort
+	// Interfaces is nil, or holds the only network interface of each address. An empty name allows all.
+	Interfaces []string
+	// Mark, if not 0, is the fwmark of sent packets. It needs CAP_NET_ADMIN.
+	Mark uint32
+	// AllowsMissing accepts an address or interface that does not exist yet, until Rebinder.Rebind.
+	// It needs one socket per address.
+	AllowsMissing bool
 	// WorkerCount is the number of Conns. Each lane of a session always reaches the same one.
 	WorkerCount int
 	// SeparateExpedited gives expedited lanes their own receive buffers, so that overload does not

@@ -354,7 +354,7 @@ func (b *backbone) startEdge(index int) {
 	var err error
 	process.node, err = edge.New(edge.Options{
 		PrivateKey: process.privateKey, Assignment: assignment, OnAssignment: process.assignment.Store, FetchRoutes: index == 0,
-		Queues: []tun.Queue{process.queue}, Address: addressPlan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, 0),
+		Queues: []tun.Queue{process.queue}, Uplinks: []edge.Uplink{{Address: addressPlan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, 0)}},
 		Listen: b.wrapBusyListen(len(b.pops)+index%edgeProcessCount, false), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)

@@ -96,6 +96,10 @@ func (p *Poller) openDescriptors() (err error) {
 	return unix.EpollCtl(outerFD, unix.EPOLL_CTL_ADD, p.timer.fd, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
+// RestoreSockets watches the sockets that Socket.Rebind has replaced. Any goroutine may call it.
+func (p *Poller) RestoreSockets() error { return p.updateMembership(unix.EPOLL_CTL_ADD) }
+
+// updateMembership skips the sockets to which operation has already been applied.
 func (p *Poller) updateMembership(operation int) error {
 	p.inner.mutex.RLock()
 	defer p.inner.mutex.RUnlock()
@@ -103,7 +107,7 @@ func (p *Poller) updateMembership(operation int) error {
 		socket.mutex.RLock()
 		err := unix.EpollCtl(p.inner.fd, operation, socket.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(index)})
 		socket.mutex.RUnlock()
-		if errno, ok := errors.AsType[unix.Errno](err); ok {
+		if errno, ok := errors.AsType[unix.Errno](err); ok && errno != unix.EEXIST && errno != unix.ENOENT {
 			return convertErrno(errno)
 		}
 	}

@@ -78,8 +78,8 @@ func (s *Socket) parseControl(control []byte, message *Message) {
 		case [2]int32{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS}:
 			message.ReceiveTime = castBytes[unix.Timespec](value).Nano()
 		case [2]int32{unix.SOL_SOCKET, unix.SO_RXQ_OVFL}:
-			// The kernel's count wraps at 32 bits.
-			s.overflowCount.Add(uint64(*castBytes[uint32](value) - uint32(s.overflowCount.Load())))
+			count := *castBytes[uint32](value)
+			s.overflowCount.Add(uint64(count - s.kernelOverflowCount.Swap(count)))
 		case [2]int32{unix.SOL_UDP, unix.UDP_GRO}:
 			message.SegmentSize = int(*castBytes[int32](value))
 		case [2]int32{unix.SOL_IP, unix.IP_PKTINFO}:

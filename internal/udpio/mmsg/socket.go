@@ -39,6 +39,8 @@ type Options struct {
 	Address netip.AddrPort
 	// Device, if set, is the only network interface that the socket uses.
 	Device string
+	// Mark, if not 0, is the fwmark of sent packets. It needs CAP_NET_ADMIN.
+	Mark uint32
 	// Offload turns GSO and GRO on. Readers then need buffers of MaxMessageSize.
 	Offload bool
 	// PacketInfo fills Message.Local in received messages.
@@ -51,9 +53,12 @@ type Options struct {
 // Socket is a bound UDP socket. It is safe for concurrent use.
 type Socket struct {
 	descriptor
-	address       netip.AddrPort
-	canSegment    bool
-	overflowCount atomic.Uint64
+	options    Options
+	binding    atomic.Pointer[binding]
+	canSegment atomic.Bool
+	// kernelOverflowCount wraps, and restarts with Rebind.
+	kernelOverflowCount atomic.Uint32
+	overflowCount       atomic.Uint64
 }
 
 // HasIPv6 reports whether the kernel can create IPv6 sockets.
@@ -81,7 +86,7 @@ func OpenGroup(options Options, socketCount int, steering []bpf.Instruction) ([]
 	if socketCount > 1 {
 		err = first.setOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	}
-	options.Address = first.address
+	options.Address = first.LocalAddress()
 	for err == nil && len(sockets) < socketCount {
 		var socket *Socket
 		if socket, err = openSocket(options, true); err == nil {
@@ -101,24 +106,39 @@ func OpenGroup(options Options, socketCount int, steering []bpf.Instruction) ([]
 }
 
 func openSocket(options Options, reusePort bool) (*Socket, error) {
-	address := netip.AddrPortFrom(options.Address.Addr().Unmap(), options.Address.Port())
+	socket, err := createSocket(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := socket.configureAndBind(reusePort); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+func createSocket(options Options) (*Socket, error) {
+	options.Address = netip.AddrPortFrom(options.Address.Addr().Unmap(), options.Address.Port())
 	family := unix.AF_INET6
-	if address.Addr().Is4() {
+	if options.Address.Addr().Is4() {
 		family = unix.AF_INET
 	}
 	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("listen on UDP %s: %w", address, err)
+		return nil, fmt.Errorf("listen on UDP %s: %w", options.Address, err)
 	}
-	socket := &Socket{descriptor: descriptor{fd: fd}, address: address}
-	if err = socket.configure(options, reusePort); err == nil {
-		err = socket.bind()
+	return &Socket{descriptor: descriptor{fd: fd}, options: options}, nil
+}
+
+func (s *Socket) configureAndBind(reusePort bool) error {
+	err := s.configure(s.options, reusePort)
+	if err == nil {
+		err = s.bind()
 	}
 	if err != nil {
-		socket.Close()
-		return nil, fmt.Errorf("listen on UDP %s: %w", address, err)
+		return fmt.Errorf("listen on UDP %s: %w", s.options.Address, err)
 	}
-	return socket, nil
+	return nil
 }
 
 func (s *Socket) configure(options Options, reusePort bool) error {
@@ -131,6 +151,9 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 	}
 	if options.Device != "" {
 		errs = append(errs, unix.BindToDevice(s.fd, options.Device))
+	}
+	if options.Mark != 0 {
+		errs = append(errs, s.setOption(unix.SOL_SOCKET, unix.SO_MARK, int(options.Mark)))
 	}
 	level, packetInfo := unix.SOL_IP, unix.IP_PKTINFO
 	if s.isIPv6() {
@@ -146,20 +169,20 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 		}
 	}
 	// A kernel with GRO (5.0) also has GSO (4.18).
-	s.canSegment = options.Offload && s.setOption(unix.SOL_UDP, unix.UDP_GRO, 1) == nil
+	s.canSegment.Store(options.Offload && s.setOption(unix.SOL_UDP, unix.UDP_GRO, 1) == nil)
 	return errors.Join(errs...)
 }
 
 func (s *Socket) bind() error {
 	var address socketAddress
-	size := address.encode(s.address, s.isIPv6())
+	size := address.encode(s.options.Address, s.isIPv6())
 	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(s.fd), uintptr(unsafe.Pointer(&address)), uintptr(size)); errno != 0 {
 		return errno
 	}
 	if _, _, errno := unix.RawSyscall(unix.SYS_GETSOCKNAME, uintptr(s.fd), uintptr(unsafe.Pointer(&address)), uintptr(unsafe.Pointer(&size))); errno != 0 {
 		return errno
 	}
-	s.address = address.decode()
+	s.binding.Store(&binding{address: address.decode()})
 	return nil
 }
 
@@ -178,13 +201,13 @@ func (s *Socket) setOption(level, option, value int) error {
 	return unix.SetsockoptInt(s.fd, level, option, value)
 }
 
-func (s *Socket) isIPv6() bool { return !s.address.Addr().Is4() }
+func (s *Socket) isIPv6() bool { return !s.options.Address.Addr().Is4() }
 
 // FD returns the file descriptor, for further socket options. It is valid until Close.
 func (s *Socket) FD() int { return s.fd }
 
 // LocalAddress returns the bound address and port.
-func (s *Socket) LocalAddress() netip.AddrPort { return s.address }
+func (s *Socket) LocalAddress() netip.AddrPort { return s.binding.Load().address }
 
 // OverflowCount returns how many messages the kernel had dropped at the full receive buffer when
 // it queued the last message that was read.

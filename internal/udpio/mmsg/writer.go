@@ -23,7 +23,11 @@ type Writer struct {
 // Add queues message. Its Data must stay unchanged until Flush. Only consecutive messages of one
 // socket share a system call.
 func (w *Writer) Add(socket *Socket, message *Message) {
-	if !message.isTrain() || socket.canSegment {
+	if socket.BindError() != nil {
+		w.failedCount++
+		return
+	}
+	if !message.isTrain() || socket.canSegment.Load() {
 		w.enqueue(socket, message)
 		return
 	}
