@@ -118,7 +118,9 @@ func WriteOfflineBackup(directories Directories, machine StateMachine, writer io
 		return err
 	}
 	for _, effect := range effects {
-		effect.applyCommand(machine)
+		if err := effect.updateMachine(machine); err != nil {
+			return err
+		}
 	}
 	return encodeBackup(writer, cluster, machine.Snapshot())
 }

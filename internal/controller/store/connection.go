@@ -34,6 +34,7 @@ type hello struct {
 	Generation uint8                  `json:"generation"`
 	Membership membership             `json:"membership"`
 	Software   *vasterlinev1.Software `json:"software,omitempty"`
+	Summary    *logSummary            `json:"summary,omitempty"`
 }
 
 func (s *Store) storeHello(members membership) {
@@ -52,6 +53,7 @@ type frameHeader struct {
 type frame struct {
 	header  frameHeader
 	message *raftpb.Message // nil in the periodic frame between every two members
+	summary *logSummary     // sent in the preceding hello; nil from version 0.1.0
 }
 
 // sender maintains one outgoing connection.
@@ -125,18 +127,21 @@ func (s *Store) runSender(ctx context.Context, member Member, c *sender) error {
 
 // frameWriter encodes one connection.
 type frameWriter struct {
-	writer    *bufio.Writer
-	chain     recordChain
-	lastHello *hello
+	writer      *bufio.Writer
+	chain       recordChain
+	lastHello   *hello
+	lastSummary *logSummary
 
 	lastLargeKey  [3]uint64
 	lastLargeTime time.Time
 }
 
 func (w *frameWriter) writeFrame(current *hello, f frame) error {
-	if current != w.lastHello {
-		w.lastHello = current
-		if err := w.chain.writeRecord(w.writer, recordHello, encodeJSON(current)); err != nil {
+	if current != w.lastHello || f.summary != w.lastSummary {
+		w.lastHello, w.lastSummary = current, f.summary
+		complete := *current
+		complete.Summary = f.summary
+		if err := w.chain.writeRecord(w.writer, recordHello, encodeJSON(complete)); err != nil {
 			return err
 		}
 	}
@@ -204,6 +209,7 @@ func (s *Store) receiveRecords(id uint64, reader io.Reader) error {
 				return err
 			}
 			generation := lastHello.Generation
+			received.summary = lastHello.Summary
 			s.postEvent(func() { s.receiveFrame(id, generation, received) })
 		default:
 			return fmt.Errorf("unexpected record kind %q", kind)

@@ -22,6 +22,7 @@ const (
 	logFileName         = "raft.log"
 	previousLogFileName = "raft.log.previous" // the log of an earlier generation
 	corruptLogFileName  = "raft.log.corrupt"  // a log with acknowledged entries after an invalid record
+	divergedLogFileName = "raft.log.diverged" // a log with committed entries that the leader's lacks
 	markerFileName      = "raft.marker"
 )
 
@@ -44,6 +45,7 @@ type disk struct {
 	writer         *bufio.Writer
 	markerFile     *os.File
 	markerSequence uint64
+	markerFileID   string
 	syncFile       func(*os.File) error
 }
 
@@ -93,6 +95,9 @@ func openDisk(directories Directories) (_ *disk, _ marker, err error) {
 		return nil, marker{}, err
 	}
 	stored, err := readMarker(d.markerFile)
+	if err == nil {
+		d.markerFileID, err = getFileID(d.markerFile)
+	}
 	if err != nil {
 		return nil, marker{}, fmt.Errorf("read %s: %w", markerPath, err)
 	}
@@ -194,8 +199,8 @@ func (d *disk) storeBatch(batch diskBatch) error {
 	}
 	if d.snapshotIndex != previousSnapshotIndex {
 		err = d.rewriteLog(batch.findSnapshot(d.snapshotIndex))
-	} else if err = d.writeMessages(batch.messages...); err == nil && (hasEntries || d.position != previousPosition) {
-		err = d.syncFile(d.logFile) // A new commit index alone needs no sync.
+	} else if err = d.writeMessages(batch.messages...); err == nil && (hasEntries || d.position != previousPosition || batch.isMarkerDirty) {
+		err = d.syncFile(d.logFile) // A new commit index alone waits for the next save of the peers' records.
 	}
 	if err != nil {
 		return fmt.Errorf("store log %s: %w", d.getLogPath(), err)

@@ -107,7 +107,8 @@ func (s *Store) updateElectionTimer(sender *peer, message *raftpb.Message) {
 
 // isEligible reports whether this replica should become the leader if there is none.
 func (s *Store) isEligible() bool {
-	return s.isServing() && !s.isStopping() && s.canVote() && s.getMembership().isVoter(s.options.ID)
+	return s.isServing() && !s.isStopping() && s.canVote() && s.getMembership().isVoter(s.options.ID) &&
+		s.hasMajority(func(p *peer) bool { return !p.isDiverged })
 }
 
 // isServing reports whether this replica has a leader or can expect one.
@@ -133,6 +134,8 @@ func (s *Store) computeState(status raft.BasicStatus) State {
 		return StateRecovering
 	case status.RaftState == raft.StateLeader && s.hasMajority((*peer).isReachable):
 		return StateLeader
+	case s.findNoticeSender() != nil:
+		return StateDiverged
 	case status.RaftState == raft.StateFollower && status.Lead != raft.None:
 		return StateFollower
 	case s.hasMajority((*peer).isIntact):
@@ -144,7 +147,7 @@ func (s *Store) computeState(status raft.BasicStatus) State {
 
 // updateState runs after every batch of events, before any request or Raft output is handled.
 func (s *Store) updateState() {
-	s.isVerified = s.isVerified || s.hasMajority(func(p *peer) bool { return !p.lastContact.IsZero() })
+	s.verifyStart()
 	status := s.node.BasicStatus()
 	term, state := status.GetTerm(), s.computeState(status)
 	if status.Lead != raft.None {
@@ -155,6 +158,10 @@ func (s *Store) updateState() {
 	}
 	if status.RaftState == raft.StateLeader && state != StateLeader {
 		s.advanceTerm(term + 1)
+	}
+	if state == StateLeader && term > s.leadershipTerm && s.isTermUsed(term) {
+		s.advanceTerm(term + 1)
+		state = StateElecting
 	}
 	if state != s.state {
 		s.state = state

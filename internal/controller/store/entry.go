@@ -16,7 +16,8 @@ type entryKind uint8
 const (
 	entryCommand    entryKind = 1 // a command of the state machine
 	entryMembership entryKind = 2 // a membership in JSON, with the Index of the one that it replaces
-	entryFence      entryKind = 3 // a Witness in JSON
+	entryFence      entryKind = 3 // a fence in JSON
+	entryAdoption   entryKind = 4 // an adoption in JSON, a newline and a machine state
 )
 
 // entryHeader precedes the payload of a log entry.
@@ -44,19 +45,25 @@ func appendFixed(buffer []byte, value any) []byte {
 type effect struct {
 	header     entryHeader // zero for an entry without effect
 	command    []byte
+	adopted    *Seed
 	confChange *raftpb.ConfChange
 	outcome    outcome
 }
 
-// applyCommand runs the entry's command, if it has one and it was not refused.
-func (e *effect) applyCommand(machine StateMachine) {
+// updateMachine applies the entry's command or adopted state, if it has one and it was not refused.
+func (e *effect) updateMachine(machine StateMachine) error {
+	if e.adopted != nil {
+		return machine.Restore(e.adopted.Generation, e.adopted.State)
+	}
 	if e.header.Kind == entryCommand && e.outcome.err == nil {
 		e.outcome.result = machine.Apply(e.command)
 	}
+	return nil
 }
 
 // applyEntry decodes a committed entry and applies the store's own part of it.
 func (c *clusterState) applyEntry(entry *raftpb.Entry) (effect, error) {
+	c.History.appendEntry(entry)
 	var e effect
 	var confChange *raftpb.ConfChange
 	data := entry.Data
@@ -76,7 +83,9 @@ func (c *clusterState) applyEntry(entry *raftpb.Entry) (effect, error) {
 	}
 	switch payload := data[headerSize:]; e.header.Kind {
 	case entryCommand:
-		e.command, e.outcome.err = payload, c.checkFence()
+		if e.command, e.outcome.err = payload, c.checkFence(); e.outcome.err == nil {
+			c.History.recordWrite()
+		}
 	case entryMembership:
 		var next membership
 		if err = json.Unmarshal(payload, &next); next.Index != c.Membership.Index {
@@ -84,22 +93,14 @@ func (c *clusterState) applyEntry(entry *raftpb.Entry) (effect, error) {
 			break
 		}
 		c.Membership, e.confChange = membership{Index: entry.GetIndex(), Members: next.Members}, confChange
+		c.History.recordWrite()
 	case entryFence:
-		witness := &Witness{}
-		if err = json.Unmarshal(payload, witness); witness.Generation >= c.getHighestGeneration() {
-			c.Fence = witness
-		}
+		err = c.applyFence(payload)
 		e.outcome.err = c.checkFence()
+	case entryAdoption:
+		e.adopted, err = c.applyAdoption(payload)
 	default:
 		err = errors.New("unknown entry kind: upgrade this replica")
 	}
 	return e, err
-}
-
-func (c *clusterState) checkFence() error {
-	if c.Fence == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w: a PoP holds generation %d, term %d, revision %d; restore the cluster from a backup",
-		ErrRefused, ErrFenced, c.Fence.Generation, c.Fence.Term, c.Fence.Revision)
 }

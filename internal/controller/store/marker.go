@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // position summarizes what a replica has promised: its last vote and the highest log entry that it
@@ -46,6 +49,8 @@ type marker struct {
 	IsComplete bool `json:"is_complete"`
 	// Peers holds the highest position that each other member has reported.
 	Peers map[uint64]position `json:"peers"`
+	// FileID identifies the file that this marker was written to. In another file it is a copy, which may be old.
+	FileID string `json:"file_id,omitempty"`
 }
 
 func newMarker(generation uint8) marker {
@@ -81,6 +86,13 @@ func readMarker(file *os.File) (marker, error) {
 		}
 	}
 	return newest, nil
+}
+
+// getFileID returns the inode number and creation time of file, which cp, rsync and tar cannot preserve.
+func getFileID(file *os.File) (string, error) {
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status)
+	return fmt.Sprintf("%d-%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), os.NewSyscallError("statx", err)
 }
 
 // writeMarker writes the slot of m.Sequence, without syncing it.

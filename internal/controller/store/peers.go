@@ -26,9 +26,12 @@ type peer struct {
 	lastResend  time.Time
 	preVote     *raftpb.Message // the latest
 	preVoteTime time.Time
+	peerLog
 }
 
 func (p *peer) isReachable() bool { return time.Since(p.lastContact) < contactTimeout }
+
+func (p *peer) wasContacted() bool { return !p.lastContact.IsZero() }
 
 func (p *peer) isIntact() bool { return p.isReachable() && !p.header.IsRecovering }
 
@@ -94,6 +97,7 @@ func (s *Store) restartSenders(p *peer) {
 	if p.stopSenders != nil {
 		p.stopSenders()
 	}
+	s.updateSummary(p)
 	ctx, cancel := context.WithCancel(s.lifetime)
 	p.control, p.bulk, p.stopSenders = s.startSender(ctx, p.member), s.startSender(ctx, p.member), cancel
 }
@@ -120,7 +124,7 @@ func (s *Store) sendMessage(message *raftpb.Message) {
 // the size up to which the transport uses every provider, and one provider's outage could start an election.
 func (s *Store) sendPeriodicFrames() {
 	for id, p := range s.peers {
-		if s.state != StateLeader || s.cluster.Membership.findMember(id) < 0 {
+		if s.state != StateLeader || p.isDiverged || s.cluster.Membership.findMember(id) < 0 {
 			s.sendFrame(p, nil)
 		}
 	}
@@ -132,7 +136,7 @@ func (s *Store) sendFrame(p *peer, message *raftpb.Message) bool {
 	if isBulkMessage(message) {
 		connection = p.bulk
 	}
-	return connection.enqueueFrame(frame{message: message, header: frameHeader{
+	return p.canSendMessage(message) && connection.enqueueFrame(frame{message: message, summary: p.sentSummary, header: frameHeader{
 		Position:     s.position,
 		Record:       s.marker.Peers[p.member.ID],
 		CommitIndex:  s.node.BasicStatus().GetCommit(),
@@ -163,6 +167,10 @@ func (s *Store) receiveFrame(id uint64, generation uint8, received frame) {
 		return
 	}
 	if !isBulkMessage(message) {
+		if !p.isReachable() {
+			s.updateSummary(p)
+		}
+		p.receiveSummary(received.summary)
 		p.header, p.lastContact = received.header, time.Now()
 	}
 	s.checkPeerRecord(p, received.header)

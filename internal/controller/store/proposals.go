@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +29,11 @@ func (s *Store) Propose(ctx context.Context, command []byte) (any, error) {
 	}
 	start := time.Now()
 	result, err := s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command})
+	for errors.Is(err, errWitnessAhead) {
+		if err = s.checkObservedWitness(ctx); err == nil {
+			result, err = s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command})
+		}
+	}
 	s.metrics.observeWrite(time.Since(start), err)
 	return result, err
 }
@@ -44,7 +50,12 @@ func (s *Store) submitProposals() {
 	term := s.node.BasicStatus().GetTerm()
 	var batch []*proposal
 	batchSize := 0
+	isWitnessAhead := s.isWitnessAhead(s.getHighestWitness(), s.cluster.Generation, term)
 	for _, p := range s.queued {
+		if isWitnessAhead && p.kind == entryCommand {
+			p.done <- outcome{err: errWitnessAhead}
+			continue
+		}
 		s.sequence++
 		p.header = entryHeader{Kind: p.kind, BootID: s.bootID, Sequence: s.sequence, Term: term}
 		p.deadline = time.Now().Add(commitTimeout + time.Duration(len(p.payload))*timeoutPerByte)
@@ -66,12 +77,16 @@ func (s *Store) submitProposals() {
 
 func (p *proposal) encodeEntry() []byte { return append(appendFixed(nil, &p.header), p.payload...) }
 
-func (s *Store) sendProposals(batch []*proposal) {
+func (s *Store) buildProposalMessage(batch ...*proposal) *raftpb.Message {
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(s.options.ID)}
 	for _, p := range batch {
 		message.Entries = append(message.Entries, &raftpb.Entry{Data: p.encodeEntry()})
 	}
-	if err := s.node.Step(message); err != nil {
+	return message
+}
+
+func (s *Store) sendProposals(batch []*proposal) {
+	if err := s.node.Step(s.buildProposalMessage(batch...)); err != nil {
 		for _, p := range batch {
 			s.finishProposal(p, outcome{err: fmt.Errorf("%w: the leader is overloaded: %w", ErrRefused, err)})
 		}

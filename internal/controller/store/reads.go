@@ -28,7 +28,10 @@ func (s *Store) Barrier(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return view.cluster.checkFence()
+	if err := view.cluster.checkFence(); err != nil {
+		return err
+	}
+	return s.checkObservedWitness(ctx)
 }
 
 func (s *Store) readCluster(ctx context.Context) (clusterView, error) {

@@ -116,12 +116,18 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 		} else if entry.GetType() == raftpb.EntryConfChange {
 			s.node.ApplyConfChange(&raftpb.ConfChange{}) // Raft expects this call for a canceled change.
 		}
+		if effects[i].adopted != nil && s.state == StateLeader {
+			s.advanceTerm(entry.GetTerm() + 1) // The fence ended this term's leadership, and none begins twice.
+		}
 		s.uncompactedSize += len(entry.Data) + entryOverhead
 	}
 	last := message.Entries[len(message.Entries)-1]
 	s.machineTasks = append(s.machineTasks, func() {
 		for i := range effects {
-			effects[i].applyCommand(s.options.Machine)
+			if err := effects[i].updateMachine(s.options.Machine); err != nil {
+				s.stop(fmt.Errorf("apply log entry %d: %w", message.Entries[i].GetIndex(), err))
+				return
+			}
 		}
 		s.postEvent(func() {
 			s.completeProposals(effects)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 // Raft assumes that a disk never loses what it has synced. This file removes that assumption. A replica
 // is recovering while its log is behind marker.Floor: it stores what a leader sends, but it does not vote,
-// campaign or answer. Three witnesses detect a rollback, each covering the loss of the one before it:
+// campaign or answer. Three high-water marks detect a rollback, each covering the loss of the one before it:
 // the marker (checkMarker), the peers' records (checkPeerRecord) and the PoPs (CheckWitness).
 
 func (s *Store) isRecovering() bool {
@@ -20,6 +19,10 @@ func (s *Store) isRecovering() bool {
 }
 
 func (s *Store) canVote() bool { return s.isVerified && !s.isRecovering() }
+
+func (s *Store) isMarkerCopied() bool {
+	return s.marker.FileID != "" && s.marker.FileID != s.disk.markerFileID
+}
 
 // checkMarker compares the loaded log with the marker.
 func (s *Store) checkMarker() error {
@@ -36,6 +39,9 @@ func (s *Store) checkMarker() error {
 		}
 		s.disk.clearMemory() // Terms and indexes of different generations are unrelated.
 	}
+	if s.isMarkerCopied() {
+		s.options.Logger.Warn("the rollback marker is a copy: this replica votes only after it has heard from the other voters")
+	}
 	if s.setPosition(s.disk.position); !s.isRecovering() {
 		return nil
 	}
@@ -47,7 +53,20 @@ func (s *Store) checkMarker() error {
 	return nil
 }
 
-// checkPeerRecord exchanges witness records with the sender of a frame.
+// verifyStart lets the replica vote once those who could prove a rollback of its marker have reported.
+func (s *Store) verifyStart() {
+	if !s.isVerified && s.hasMajority((*peer).wasContacted) {
+		// A write that only absent voters and this replica acknowledged would be missing from an old copy.
+		absentCount := s.countVotingPeers(func(p *peer) bool { return !p.wasContacted() })
+		mayLackWrites := s.isMarkerCopied() && absentCount+1 > s.getMembership().countVoters()/2
+		s.isVerified = absentCount == 0 || !mayLackWrites && s.hasAskedPoPs()
+	}
+	if s.isVerified && s.marker.FileID != s.disk.markerFileID {
+		s.marker.FileID, s.nextBatch.isMarkerDirty = s.disk.markerFileID, true
+	}
+}
+
+// checkPeerRecord exchanges high-water marks with the sender of a frame.
 func (s *Store) checkPeerRecord(sender *peer, header frameHeader) {
 	if record := s.marker.Peers[sender.member.ID]; record.raiseTo(header.Position) {
 		s.marker.Peers[sender.member.ID] = record
@@ -56,7 +75,7 @@ func (s *Store) checkPeerRecord(sender *peer, header frameHeader) {
 	if s.marker.Floor.raiseTo(header.Record) {
 		if s.marker.IsComplete {
 			s.options.Logger.Warn("rollback marker is rolled back: waiting to catch up from an intact majority",
-				"witness", sender.member.Name, "last_index", s.position.LogIndex, "expected_index", header.Record.LogIndex)
+				"peer", sender.member.Name, "last_index", s.position.LogIndex, "expected_index", header.Record.LogIndex)
 		}
 		s.marker.IsComplete, s.nextBatch.isMarkerDirty = false, true
 	}
@@ -157,27 +176,4 @@ func (s *Store) resendLostEntries(p *peer) {
 		message.Type = raftpb.MsgSnap.Enum()
 	}
 	s.sendFrame(p, message)
-}
-
-// CheckWitness compares what a PoP holds with the cluster's state. If the PoP is ahead of a linearizable
-// read, a majority has lost data: CheckWitness then fences the cluster, which refuses service until
-// Restore, and returns ErrFenced. Any other error means that the check must be repeated.
-// It does no I/O when the witness is not ahead of this replica.
-func (s *Store) CheckWitness(ctx context.Context, witness Witness) error {
-	isAhead := func(generation uint8, term uint64) bool {
-		return witness.Generation > generation ||
-			witness.Generation == generation && (witness.Term > term || witness.Revision > s.options.Machine.Revision())
-	}
-	if status := s.Status(); !isAhead(status.Generation, status.Term) {
-		return nil
-	}
-	view, err := s.readCluster(ctx)
-	if err != nil || !isAhead(view.cluster.Generation, view.term) {
-		return err
-	}
-	if view.cluster.Fence != nil && witness.Generation <= view.cluster.getHighestGeneration() {
-		return view.cluster.checkFence()
-	}
-	_, err = s.proposeEntry(ctx, &proposal{kind: entryFence, payload: encodeJSON(witness)})
-	return err
 }

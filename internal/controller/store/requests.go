@@ -90,6 +90,8 @@ func (s *Store) describeFailure() string {
 		return "no majority of intact replicas is reachable"
 	case s.state == StateRecovering:
 		return "this replica's data directory is empty or rolled back, and it has not caught up from an intact majority"
+	case s.state == StateDiverged:
+		return "this replica has committed entries that the leader lacks"
 	case s.state == StateDiskStall:
 		return "a disk write on this replica has timed out"
 	case s.state == StateRemoved:

@@ -20,8 +20,9 @@ const (
 type clusterState struct {
 	Generation uint8      `json:"generation"`
 	Membership membership `json:"membership"`
-	// Fence is the witness that proved a loss of data, or nil.
-	Fence *Witness `json:"fence,omitempty"`
+	History    history    `json:"history"`
+	// Fence is nil unless the cluster has lost data.
+	Fence *fence `json:"fence,omitempty"`
 }
 
 // getHighestGeneration returns the generation that a restore must exceed.
@@ -49,6 +50,9 @@ func decodeSnapshot(snapshot *raftpb.Snapshot) (cluster clusterState, state []by
 	if err := json.Unmarshal(line, &cluster); err != nil {
 		return cluster, nil, fmt.Errorf("decode snapshot at index %d: %w", snapshot.Metadata.GetIndex(), err)
 	}
+	if cluster.History.Last.Index == 0 {
+		cluster.History = newHistory(snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex())
+	}
 	return cluster, state, nil
 }
 
@@ -65,7 +69,7 @@ func (d *disk) loadSnapshot() (*raftpb.Snapshot, clusterState, []byte, error) {
 // scheduleSnapshot captures the machine after the entry last, and compacts the log up to it.
 func (s *Store) scheduleSnapshot(last *raftpb.Entry) {
 	s.uncompactedSize = 0
-	cluster := s.cluster
+	cluster, node := s.cluster, s.node
 	s.machineTasks = append(s.machineTasks, func() {
 		encodeState := s.options.Machine.Snapshot()
 		s.workers.Go(func() {
@@ -76,7 +80,8 @@ func (s *Store) scheduleSnapshot(last *raftpb.Entry) {
 			}
 			snapshot := buildSnapshot(last.GetTerm(), last.GetIndex(), cluster, state)
 			s.postEvent(func() {
-				if last.GetIndex() > s.nextBatch.compaction.GetMetadata().GetIndex() {
+				isSameLog := s.node == node // See discardLog.
+				if isSameLog && last.GetIndex() > s.nextBatch.compaction.GetMetadata().GetIndex() {
 					s.nextBatch.compaction, s.snapshotSize = snapshot, len(snapshot.Data)
 				}
 			})

@@ -33,6 +33,9 @@ type Store struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 
+	witnessMutex   sync.Mutex
+	highestWitness Witness
+
 	// The remaining fields belong to the event loop.
 	node  *raft.RawNode
 	state State
@@ -42,8 +45,11 @@ type Store struct {
 	position position // the durable position
 	// hasState is false until the replica has loaded or been sent a snapshot.
 	hasState bool
-	// isVerified is set once a majority has reported its record of this replica since Open.
-	isVerified bool
+	// isVerified is set once a majority has reported its record of this replica since Open, at
+	// majorityContactTime, and the PoPs have been asked.
+	isVerified          bool
+	majorityContactTime time.Time
+	lastAdoptionTime    time.Time
 	// hasUnsavedRecords is set when marker.Peers changes, which is too frequent for a sync of its own.
 	hasUnsavedRecords bool
 
@@ -165,6 +171,7 @@ func (s *Store) runEventLoop(machineTasks chan<- func()) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for tickCount := 0; s.lifetime.Err() == nil; {
+		s.checkPeerLogs()
 		s.updateState()
 		s.submitProposals()
 		s.submitReads()
@@ -196,6 +203,7 @@ func (s *Store) runEventLoop(machineTasks chan<- func()) {
 
 func (s *Store) handleTick(tickCount int) {
 	s.tickElection()
+	s.tickDivergence()
 	s.expireRequests()
 	if tickCount%heartbeatTicks == 0 {
 		s.sendPeriodicFrames()

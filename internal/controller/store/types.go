@@ -24,7 +24,7 @@ var (
 	ErrUnknownOutcome = errors.New("outcome unknown")
 	// ErrInvalid accompanies ErrRefused when a retry of the same request cannot succeed.
 	ErrInvalid = errors.New("invalid request")
-	// ErrFenced accompanies ErrRefused after CheckWitness has proven that the cluster lost data.
+	// ErrFenced accompanies ErrRefused after a PoP or a replica has proven that the cluster lost data.
 	ErrFenced = errors.New("a majority of replicas lost acknowledged data")
 )
 
@@ -79,7 +79,7 @@ type Witness struct {
 	Revision   uint64 `json:"revision"`
 }
 
-// Options configures a replica. Only OnLeadership is optional.
+// Options configures a replica. Software, OnLeadership and HasAllWitnesses are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
@@ -95,7 +95,9 @@ type Options struct {
 	// OnLeadership runs in its own goroutine once this replica leads and has applied every earlier
 	// write. Its context ends with the leadership, and it must then return. Calls never overlap.
 	OnLeadership func(context.Context, Leadership)
-	Logger       *slog.Logger
+	// HasAllWitnesses reports whether every PoP has been passed to ObserveWitness. It must not block.
+	HasAllWitnesses func() bool
+	Logger          *slog.Logger
 }
 
 // State is the role of a replica, or the reason why it has none.
@@ -110,6 +112,7 @@ const (
 	StateRecovering State = "recovering"   // the data directory is empty or rolled back
 	StateDiskStall  State = "disk_stalled" // a disk write has exceeded its timeout
 	StateFenced     State = "fenced"       // see ErrFenced
+	StateDiverged   State = "diverged"     // this replica has committed entries that the leader lacks
 	StateRemoved    State = "removed"      // this replica is no longer a member
 	StateStopped    State = "stopped"
 )
