@@ -92,13 +92,13 @@ func (r *testReplica) pauseFor(duration time.Duration) {
 }
 
 type clusterOptions struct {
-	replicaCount    int
-	roundTrip       time.Duration
-	getDelay        func(from, to uint64) time.Duration // one-way; overrides roundTrip
-	timePerByte     time.Duration
-	compactionSize  int
-	usesRealSync    bool
-	hasAllWitnesses func() bool
+	replicaCount   int
+	roundTrip      time.Duration
+	getDelay       func(from, to uint64) time.Duration // one-way; overrides roundTrip
+	timePerByte    time.Duration
+	compactionSize int
+	usesRealSync   bool
+	hasPoP         bool // that is unreachable until the test calls ObserveWitness
 }
 
 type testCluster struct {
@@ -163,7 +163,7 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 			GetPeerID:       func(conn net.Conn) uint64 { return conn.(*testConn).from },
 			Dial:            func(ctx context.Context, member Member) (net.Conn, error) { return c.dialReplica(ctx, id, member.ID) },
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
-			HasAllWitnesses: c.options.hasAllWitnesses,
+			HasAllWitnesses: func() bool { return !c.options.hasPoP || r.getHighestWitness() != Witness{} },
 			OnLeadership: func(ctx context.Context, leadership Leadership) {
 				_, isDuplicate := c.leaderships.LoadOrStore(leadership, id)
 				assert.False(c.t, isDuplicate, "leadership %+v began twice", leadership)

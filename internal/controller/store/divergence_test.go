@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,16 +95,13 @@ func TestReturningReplicaRestoresLostWrites(t *testing.T) {
 }
 
 func TestPoPsAreAskedAfterAStartWithoutAllReplicas(t *testing.T) {
-	var isWaitingForPoP atomic.Bool
-	options := clusterOptions{compactionSize: 1, hasAllWitnesses: func() bool { return !isWaitingForPoP.Load() }}
+	options := clusterOptions{compactionSize: 1, hasPoP: true}
 	runRollbackCases(t, options, func(t *testing.T, c *rolledBackCluster) {
-		isWaitingForPoP.Store(true)
 		c.startReplicas(c.others...)
 		time.AfterFunc(witnessTimeout-retryInterval, func() {
 			for _, id := range c.others {
 				c.getReplica(id).ObserveWitness(c.witness)
 			}
-			isWaitingForPoP.Store(false)
 		})
 		for range 20 {
 			for _, id := range c.others {
@@ -121,7 +117,7 @@ func TestPoPsAreAskedAfterAStartWithoutAllReplicas(t *testing.T) {
 }
 
 func TestUnreachablePoPDelaysOnlyAStartWithoutAllReplicas(t *testing.T) {
-	runCluster(t, clusterOptions{hasAllWitnesses: func() bool { return false }}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hasPoP: true}, func(t *testing.T, c *testCluster) {
 		start := time.Now()
 		_, followers := c.waitForLeader()
 		require.Less(t, time.Since(start), witnessTimeout)
