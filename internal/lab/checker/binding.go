@@ -82,7 +82,7 @@ func (p *phase) canReachChange(pop int, isBound []bool) bool {
 func (c *checker) findEnforcedTime(pop int, reachableTime time.Duration) time.Duration {
 	enforcedTime, index := reachableTime+revisionDeadline, c.findPhaseIndex(reachableTime)
 	if c.phases[index].Start == reachableTime {
-		for index--; index >= 0 && !c.phases[index].pops[pop].isRunning; index-- {
+		for index--; index >= 0 && c.phases[index].pops[pop].running == 0; index-- {
 			enforcedTime = c.phases[index].Start
 		}
 	}

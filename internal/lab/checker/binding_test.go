@@ -98,7 +98,7 @@ func TestNewOwnerMustReceiveOnceTheChangeCouldReachItsPoPs(t *testing.T) {
 	for endSeconds, failures := range map[float64][]report.Promise{20.9: nil, 21.1: {report.Recovery}} {
 		f := newMove(scenario.ClassDefault, newInterval(10.2, endSeconds))
 		f.addFault(t, newInterval(2, 18), "{action: partition, pops: all}")
-		assert.Equal(t, report.ExemptionCount{Flows: 1, Packets: 388}, f.checkRun(t, failures...).Exemptions[report.UnreachableChange])
+		assert.Equal(t, report.ExemptionCount{Flows: 1, Packets: 390}, f.checkRun(t, failures...).Exemptions[report.UnreachableChange])
 	}
 }
 

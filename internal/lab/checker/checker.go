@@ -102,8 +102,8 @@ func (c *checker) checkDeliveries() {
 	windows, quality := c.newEventWindows(), qualityTotals{}
 	c.report.Series = map[string][]report.Sample{}
 	for _, flow := range c.flows {
-		deliveries := c.collectDeliveries(flow)
 		conditions := c.listFlowConditions(flow)
+		deliveries := c.collectDeliveries(flow, conditions)
 		gaps, judged := findGaps(flow, deliveries), c.listJudgedIntervals(conditions)
 		c.checkOutages(flow, gaps, judged, conditions)
 		c.countExemptLosses(flow, deliveries, conditions)

@@ -61,8 +61,8 @@ func (c *checker) checkWriteOutcome(write *configload.Operation) {
 		return
 	}
 	c.markTested(report.HeadlessForwarding, true)
-	isRunning := c.findOutage(evidence.RoleController, write.Replica, evidence.Interval{Start: write.Start - settleTime, End: write.End}) == nil
-	if write.Outcome == client.Applied || write.Outcome == client.Unknown && isRunning && !hadQuorumWithin(settleTime) {
+	wasDown, _ := c.findOutage(evidence.RoleController, write.Replica, 0, evidence.Interval{Start: write.Start - settleTime, End: write.End})
+	if write.Outcome == client.Applied || write.Outcome == client.Unknown && !wasDown && !hadQuorumWithin(settleTime) {
 		c.addViolation(report.HeadlessForwarding, write.End, nil, "a write was not refused although no majority existed: %v", write)
 	}
 }

@@ -23,16 +23,11 @@ func (f flowCondition) isJudged() bool { return f.leastLoss < 1 }
 // lossMatrix holds, by source and destination PoP, the loss of the most reliable route, or 1.
 type lossMatrix [][]float64
 
-func (p *phase) computeLossMatrix(matrix lossMatrix, isUsable func(popState) bool) {
-	lossGraph := buildGraph(p.network, func(hop evidence.Link) cost {
-		if !isUsable(p.pops[hop.Destination]) {
-			return unusable
-		}
-		return cost{loss: computeLoss(p.state.GetPath(p.network.GetPathID(hop.Source, hop.Destination, hop.Provider)))}
-	})
+func (p *phase) computeLossMatrix(matrix lossMatrix, selectMembers memberSelector) {
+	lossGraph := buildGraph(p.network, func(hop evidence.Link) cost { return cost{loss: computeLoss(p.findBestPath(hop, selectMembers))} })
 	for source := range matrix {
 		matrix[source] = slices.Repeat([]float64{1}, len(p.pops))
-		if !isUsable(p.pops[source]) {
+		if selectMembers(p.pops[source]) == 0 {
 			continue
 		}
 		for destination, routes := range lossGraph.searchRoutes(source, 1, nil) {
@@ -67,12 +62,11 @@ func (c *checker) computeCondition(phase *phase, flow *flow, receiver int, bindi
 	lacksChange := func(pop int) bool { return bindings[pop].reachableTime >= phase.End }
 	condition := flowCondition{leastLoss: 1}
 	for _, ingress := range ingresses {
-		uplinkLoss := phase.getUplink(flow.Source, ingress).loss
 		for _, egress := range egresses {
-			accessLoss := combineLoss(uplinkLoss, phase.getDownlink(egress, receiver).loss)
+			loss := combineLoss(phase.measureAccess(flow.Source, ingress, egress, receiver, selectUp).loss, phase.leastLoss[ingress][egress])
 			switch {
-			case combineLoss(accessLoss, phase.underlayLoss[ingress][egress]) == 1:
-			case phase.leastLoss[ingress][egress] == 1:
+			case loss == 1 && max(phase.measureAccess(flow.Source, ingress, egress, receiver, selectRunning).loss, phase.underlayLoss[ingress][egress]) == 1:
+			case loss == 1:
 				condition.exemption = report.LostDisk
 			case ingress == ingresses[0] && lacksChange(ingress) || egress == egresses[0] && lacksChange(egress):
 				// A site has no reason to leave a primary PoP that carries its packets.
@@ -80,7 +74,7 @@ func (c *checker) computeCondition(phase *phase, flow *flow, receiver int, bindi
 			case lacksChange(ingress) || lacksChange(egress):
 				condition.exemption = report.UnreachableChange
 			default:
-				condition.leastLoss = min(condition.leastLoss, combineLoss(accessLoss, phase.leastLoss[ingress][egress]))
+				condition.leastLoss = min(condition.leastLoss, loss)
 			}
 		}
 	}
@@ -89,12 +83,10 @@ func (c *checker) computeCondition(phase *phase, flow *flow, receiver int, bindi
 	}
 	isHeadless := func(pop int) bool { return phase.pops[pop].isHeadless() }
 	return flowCondition{
-		leastLoss:  max(condition.leastLoss, phase.computeOverloadLoss(flow, ingresses, egresses)),
+		leastLoss:  max(condition.leastLoss, phase.computePoPOverload(flow, ingresses, egresses), phase.computeUplinkOverload(flow, receiver)),
 		isHeadless: slices.ContainsFunc(ingresses, isHeadless) || slices.ContainsFunc(egresses, isHeadless),
 	}
 }
-
-func (s popState) isHeadless() bool { return s.isUp && !s.hasMajority }
 
 // intervalSet holds disjoint intervals in order of time.
 type intervalSet []evidence.Interval

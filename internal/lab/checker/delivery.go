@@ -26,7 +26,8 @@ type deliveries struct {
 	// bySequence is nil for a lost packet.
 	bySequence []*delivery
 	// lossTimes holds, sorted, when each lost packet would have arrived. A crash also loses the
-	// packets that were sent before it and had not yet passed.
+	// packets that were sent before it and had not yet passed. A packet that was sent while its flow
+	// was not judged has its send time instead.
 	lossTimes []time.Duration
 }
 
@@ -52,7 +53,7 @@ func listArrivals(flow *flow) []delivery {
 }
 
 // collectDeliveries counts the packets of a flow and judges no_misdelivery on each.
-func (c *checker) collectDeliveries(flow *flow) *deliveries {
+func (c *checker) collectDeliveries(flow *flow, conditions []flowCondition) *deliveries {
 	arrivals := listArrivals(flow)
 	result := &deliveries{inOrder: arrivals[:0], bySequence: make([]*delivery, flow.PacketCount)}
 	counts, highestSequence := &c.report.Packets, -1
@@ -84,18 +85,25 @@ func (c *checker) collectDeliveries(flow *flow) *deliveries {
 	counts.Duplicated += duplicatedCount
 	counts.Sent += flow.sentCount
 	counts.Delivered += flow.deliveredCount
+	result.lossTimes = c.listLossTimes(flow, result.bySequence[:flow.sentCount], conditions)
+	return result
+}
 
+func (c *checker) listLossTimes(flow *flow, bySequence []*delivery, conditions []flowCondition) (times []time.Duration) {
 	var lastDelay time.Duration
-	for sequence, packet := range result.bySequence[:flow.sentCount] {
-		if packet == nil {
-			result.lossTimes = append(result.lossTimes, flow.DueTime(sequence)+lastDelay)
-		} else if !packet.isReordered {
+	for sequence, packet := range bySequence {
+		switch dueTime := flow.DueTime(sequence); {
+		case packet == nil && conditions[c.findPhaseIndex(dueTime)].isJudged():
+			times = append(times, dueTime+lastDelay)
+		case packet == nil:
+			times = append(times, dueTime)
+		case !packet.isReordered:
 			// A decaying maximum, so that jitter dates no loss before the event that caused it.
-			lastDelay = max(packet.End-flow.DueTime(sequence), lastDelay-lastDelay/200)
+			lastDelay = max(packet.End-dueTime, lastDelay-lastDelay/200)
 		}
 	}
-	slices.Sort(result.lossTimes)
-	return result
+	slices.Sort(times)
+	return times
 }
 
 // findMisdelivery returns why a delivery is wrong, or "". It counts a delivery that is exempt.

@@ -58,14 +58,14 @@ func newPath(provider wire.ProviderID, pops ...int) (path wire.SegmentList) {
 }
 
 func newFixture() *fixture {
-	network := &underlay.Network{Providers: []string{"a", "b"}, PortCapacityMbps: 100, ControllerPoPs: []int{0, 1, 2}}
+	network := &underlay.Network{Providers: []string{"a", "b"}, PortCapacityMbps: 100, UplinkCount: 1, ControllerPoPs: []int{0, 1, 2}}
 	run := &evidence.Run{Duration: testDuration}
 	for site, pop := range []int{0, 1, 2, 3, 2} {
 		network.Sites = append(network.Sites, underlay.Site{PrimaryPoP: pop, SecondaryPoP: pop ^ 1, AccessDelay: testAccessDelay})
 		run.Sites = append(run.Sites, evidence.Site{Name: fmt.Sprint("site-", site), Tenant: site / 4, PoPs: []int{pop, pop ^ 1}})
 	}
 	for source := range 4 {
-		network.PoPs = append(network.PoPs, underlay.PoP{Name: fmt.Sprint("p", source)})
+		network.PoPs = append(network.PoPs, underlay.PoP{Name: fmt.Sprint("p", source), MemberCount: 1})
 		network.BestDelays = append(network.BestDelays, slices.Repeat([]time.Duration{50 * time.Millisecond}, 4))
 		network.BestDelays[source][source] = 0
 		for destination := range 4 {

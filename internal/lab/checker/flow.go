@@ -71,6 +71,11 @@ func (f *flow) computeWireMbps(popCount int) float64 {
 	return computeMbps(uint64(f.PacketBytes+wire.PacketOverhead(popCount)), f.Interval)
 }
 
+// computeAccessMbps returns the load of one copy on an uplink.
+func (f *flow) computeAccessMbps() float64 {
+	return computeMbps(uint64(f.PacketBytes+wire.DatagramOverhead+wire.RecordHeaderSize), f.Interval)
+}
+
 // findSpans returns the spans with a packet that may have left the ingress PoP in the interval.
 func findSpans(spans []evidence.PathSpan, interval evidence.Interval) []evidence.PathSpan {
 	spans = spans[sort.Search(len(spans), func(index int) bool { return spans[index].Last >= interval.Start }):]
@@ -90,7 +95,7 @@ func (c *checker) findSitePoPs(site int, at time.Duration) []int {
 // listLocalPaths returns the paths of one PoP each that connect two sites at a time.
 func (c *checker) listLocalPaths(source, destination int, at time.Duration) (paths []wire.SegmentList) {
 	for _, pop := range c.findSitePoPs(source, at) {
-		if slices.Contains(c.findSitePoPs(destination, at), pop) && c.findPhase(at).pops[pop].isRunning {
+		if slices.Contains(c.findSitePoPs(destination, at), pop) && c.findPhase(at).pops[pop].running != 0 {
 			paths = append(paths, wire.NewSegmentList(evidence.ToPoPID(pop)))
 		}
 	}

@@ -44,7 +44,9 @@ func (c *checker) reportProcesses() {
 		result.MaxRSSMB[process.Role] = max(result.MaxRSSMB[process.Role], float64(process.MaxRSSBytes)/1e6)
 	}
 	result.Scale = report.Scale{
-		PoPs:        processCounts[evidence.RolePoP],
+		PoPs:        len(c.Network.PoPs),
+		Members:     processCounts[evidence.RolePoP],
+		Uplinks:     len(c.Run.Sites) * c.Network.UplinkCount,
 		Sites:       len(c.Run.Sites),
 		Paths:       c.Network.CountPaths(),
 		Controllers: processCounts[evidence.RoleController],
@@ -56,6 +58,7 @@ func (c *checker) reportProcesses() {
 func (c *checker) reportOverhead() {
 	observed, overhead := &c.Run.Wire, &c.report.Overhead
 	overhead.ProbesPerSecond = float64(observed.ProbeCount) / c.Run.Duration.Seconds()
+	overhead.LANDatagramsPerSecond = float64(observed.LANDatagramCount) / c.Run.Duration.Seconds()
 	overhead.LinkControlMbps = computeMbps(observed.LinkControlBytes, c.Run.Duration)
 	overhead.Epochs, overhead.ProbedPaths = c.Epochs.EpochCount(), observed.UsedPathCount
 	for _, replica := range observed.ControllerBytes {

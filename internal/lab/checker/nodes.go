@@ -8,14 +8,15 @@ import (
 	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
-// findOutage returns an outage of the node that overlaps the interval, or nil.
-func (c *checker) findOutage(role string, node int, interval evidence.Interval) *evidence.NodeOutage {
-	for index := range c.Run.Timeline.NodeOutages {
-		if outage := &c.Run.Timeline.NodeOutages[index]; outage.Role == role && outage.Index == node && outage.Overlaps(interval) {
-			return outage
+// findOutage reports whether a process is down at some time in the interval, and whether it then
+// returns with an empty or stale disk.
+func (c *checker) findOutage(role string, index, member int, interval evidence.Interval) (isDown, losesDisk bool) {
+	for _, outage := range c.Run.Timeline.NodeOutages {
+		if outage.Role == role && outage.Index == index && outage.Member == member && outage.Overlaps(interval) {
+			isDown, losesDisk = true, losesDisk || outage.IsDiskEmpty || outage.IsDiskStale
 		}
 	}
-	return nil
+	return isDown, losesDisk
 }
 
 // setReplicaStates returns the intact replicas that could lead. It updates catchUpTimes, which holds
@@ -23,9 +24,9 @@ func (c *checker) findOutage(role string, node int, interval evidence.Interval) 
 func (c *checker) setReplicaStates(current *phase, catchUpTimes []time.Duration) []underlay.Endpoint {
 	var running []underlay.Endpoint
 	for replica := range catchUpTimes {
-		if outage := c.findOutage(evidence.RoleController, replica, current.Interval); outage == nil {
+		if isDown, losesDisk := c.findOutage(evidence.RoleController, replica, 0, current.Interval); !isDown {
 			running = append(running, underlay.Endpoint{Kind: underlay.KindController, Index: replica})
-		} else if outage.IsDiskEmpty || outage.IsDiskStale {
+		} else if losesDisk {
 			catchUpTimes[replica] = revisionDeadline
 		}
 	}
@@ -37,39 +38,14 @@ func (c *checker) setReplicaStates(current *phase, catchUpTimes []time.Duration)
 			catchUpTimes[replica.Index] -= current.End - current.Start
 		}
 	}
+	if c.isMajorityDamaged(current.Start) {
+		return nil
+	}
 	return leaders
 }
 
 func (p *phase) canExchangeWithAny(endpoint underlay.Endpoint, others []underlay.Endpoint) bool {
 	return slices.ContainsFunc(others, func(other underlay.Endpoint) bool { return p.canExchange(endpoint, other) })
-}
-
-// setPoPStates updates recoveryTimes, which holds how much longer each PoP that lost its disk needs
-// a controller majority before it counts as up.
-func (c *checker) setPoPStates(current *phase, leaders []underlay.Endpoint, recoveryTimes []time.Duration) {
-	if c.isMajorityDamaged(current.Start) {
-		leaders = nil
-	}
-	for pop := range c.Network.PoPs {
-		outage, control := c.findOutage(evidence.RolePoP, pop, current.Interval), underlay.Endpoint{Kind: underlay.KindPoPControl, Index: pop}
-		state := popState{isRunning: outage == nil, isUp: outage == nil && recoveryTimes[pop] <= 0, leaderLoss: [2]float64{1, 1}}
-		for _, leader := range leaders {
-			if current.canExchange(control, leader) {
-				state.hasMajority = true
-				state.leaderLoss = [2]float64{outbound: current.summarizeLink(control, leader).loss, inbound: current.summarizeLink(leader, control).loss}
-			}
-		}
-		state.isDrained = slices.ContainsFunc(c.Run.Timeline.Drains, func(drain evidence.Drain) bool {
-			return drain.PoP == pop && drain.Contains(current.Start)
-		})
-		current.pops = append(current.pops, state)
-
-		if state.isRunning && state.hasMajority {
-			recoveryTimes[pop] -= current.End - current.Start
-		} else if recoveryTimes[pop] > 0 || outage != nil && (outage.IsDiskEmpty || outage.IsDiskStale) {
-			recoveryTimes[pop] = settleTime
-		}
-	}
 }
 
 // listPossibleLeaders returns the running replicas that can exchange messages with a majority.

@@ -35,13 +35,8 @@ type phase struct {
 	underlayLoss, leastLoss lossMatrix
 	// demandsMbps[pop][direction] is what the flows with that primary PoP offer to the backbone.
 	demandsMbps [][2]demand
-}
-
-type popState struct {
-	// isUp means that the PoP runs and has had the time to replace a lost disk.
-	isRunning, isUp, isDrained, hasMajority bool
-	// leaderLoss is the loss, by direction, of the PoP's own link to a leader with a majority.
-	leaderLoss [2]float64
+	// siteDemandsMbps holds the same for the sites whose working uplinks all have a capacity.
+	siteDemandsMbps [2]map[int]demand
 }
 
 // computeLoss returns the fraction of datagrams that a link drops or corrupts.
@@ -59,13 +54,6 @@ func combineLoss(first, second float64) float64 {
 
 func isHealthy(conditions underlay.Conditions) bool {
 	return computeLoss(conditions) < maxHealthyLoss && conditions.MTU >= wire.UnderlayMTU
-}
-
-// getPath returns the conditions of a path, which is down when either of its PoPs is.
-func (p *phase) getPath(hop evidence.Link) underlay.Conditions {
-	conditions := p.state.GetPath(p.network.GetPathID(hop.Source, hop.Destination, hop.Provider))
-	conditions.Down = conditions.Down || !p.pops[hop.Source].isUp || !p.pops[hop.Destination].isUp
-	return conditions
 }
 
 func (p *phase) getCapacityMbps(link evidence.Link) float64 {
@@ -91,23 +79,20 @@ type linkSummary struct {
 	isHealthy bool
 }
 
+var noLink = linkSummary{cost: cost{underlay.Unreachable, 1}}
+
+func (s linkSummary) merge(other linkSummary) linkSummary {
+	return linkSummary{cost{min(s.delay, other.delay), min(s.loss, other.loss)}, s.isHealthy || other.isHealthy}
+}
+
 func (p *phase) summarizeLink(source, destination underlay.Endpoint) linkSummary {
-	best := linkSummary{cost: cost{underlay.Unreachable, 1}}
+	best := noLink
 	for provider := range p.network.Providers {
 		if conditions := p.state.GetLink(source, destination, provider); computeLoss(conditions) < 1 {
-			best.cost = cost{min(best.delay, conditions.Delay), min(best.loss, computeLoss(conditions))}
-			best.isHealthy = best.isHealthy || isHealthy(conditions)
+			best = best.merge(linkSummary{cost{conditions.Delay, computeLoss(conditions)}, isHealthy(conditions)})
 		}
 	}
 	return best
-}
-
-func (p *phase) getUplink(site, pop int) linkSummary {
-	return p.summarizeLink(underlay.Endpoint{Kind: underlay.KindSite, Index: site}, underlay.Endpoint{Kind: underlay.KindPoP, Index: pop})
-}
-
-func (p *phase) getDownlink(pop, site int) linkSummary {
-	return p.summarizeLink(underlay.Endpoint{Kind: underlay.KindPoP, Index: pop}, underlay.Endpoint{Kind: underlay.KindSite, Index: site})
 }
 
 func (p *phase) canExchange(first, second underlay.Endpoint) bool {
@@ -175,7 +160,7 @@ func (c *checker) buildPhases() {
 	var searches errgroup.Group
 	searches.SetLimit(runtime.GOMAXPROCS(0))
 	boundaries, faultTimes := c.listPhaseBoundaries(), c.listFaultTimes()
-	recoveryTimes, catchUpTimes := make([]time.Duration, len(c.Network.PoPs)), make([]time.Duration, len(c.Network.ControllerPoPs))
+	recoveryTimes, catchUpTimes := map[underlay.Endpoint]time.Duration{}, make([]time.Duration, len(c.Network.ControllerPoPs))
 	for index, start := range boundaries[:len(boundaries)-1] {
 		current := &phase{
 			Interval:      evidence.Interval{Start: start, End: boundaries[index+1]},
@@ -188,7 +173,10 @@ func (c *checker) buildPhases() {
 				current.lastFaultTime = max(current.lastFaultTime, at)
 			}
 		}
-		c.setPoPStates(current, c.setReplicaStates(current, catchUpTimes), recoveryTimes)
+		leaders := c.setReplicaStates(current, catchUpTimes)
+		for pop := range c.Network.PoPs {
+			current.pops = append(current.pops, c.computePoPState(current, pop, leaders, recoveryTimes))
+		}
 		c.setDemands(current)
 		if index > 0 && current.lastFaultTime < start && slices.Equal(current.pops, c.phases[index-1].pops) {
 			current.underlayLoss, current.leastLoss = c.phases[index-1].underlayLoss, c.phases[index-1].leastLoss
@@ -201,15 +189,15 @@ func (c *checker) buildPhases() {
 }
 
 func (p *phase) startLossSearches(searches *errgroup.Group) {
-	startSearch := func(isUsable func(popState) bool) lossMatrix {
+	startSearch := func(selectMembers memberSelector) lossMatrix {
 		matrix := make(lossMatrix, len(p.pops))
-		searches.Go(func() error { p.computeLossMatrix(matrix, isUsable); return nil })
+		searches.Go(func() error { p.computeLossMatrix(matrix, selectMembers); return nil })
 		return matrix
 	}
-	p.underlayLoss = startSearch(func(pop popState) bool { return pop.isRunning })
+	p.underlayLoss = startSearch(selectRunning)
 	p.leastLoss = p.underlayLoss
-	if slices.ContainsFunc(p.pops, func(pop popState) bool { return pop.isRunning != pop.isUp }) {
-		p.leastLoss = startSearch(func(pop popState) bool { return pop.isUp })
+	if slices.ContainsFunc(p.pops, func(pop popState) bool { return pop.running != pop.up }) {
+		p.leastLoss = startSearch(selectUp)
 	}
 }
 

@@ -183,7 +183,7 @@ func (c *checker) addDelays(quality *classQuality, flow *flow, phase *phase, pac
 func (p *phase) findPropagationDelay(source, destination int, paths []wire.SegmentList) (delay time.Duration, found bool) {
 	delay = underlay.Unreachable
 	for _, path := range paths {
-		delay = min(delay, p.getUplink(source, getIngress(path)).delay+p.measurePath(path).delay+p.getDownlink(getEgress(path), destination).delay)
+		delay = min(delay, p.measureAccess(source, getIngress(path), getEgress(path), destination, selectRunning).delay+p.measurePath(path).delay)
 	}
 	return delay, delay < underlay.Unreachable
 }

@@ -35,8 +35,8 @@ func (s *shard) takeDelivery(now time.Duration) *delivery {
 	for _, due := range candidates {
 		switch host, isHosted := s.plan.FindHost(due.link.destination); {
 		case isHosted:
-			source := s.plan.GetAdvertisedAddress(due.link.source, due.link.provider)
-			s.bundleWriters[host].AddFrame(underlay.Frame{Site: due.link.destination.Index, Remote: source, Payload: due.payload})
+			source, site := s.plan.GetAdvertisedAddress(due.link.source, due.link.provider), due.link.destination
+			s.bundleWriters[host].AddFrame(underlay.Frame{Site: site.Index, Uplink: site.Uplink, Remote: source, Payload: due.payload})
 			s.bundled = append(s.bundled, due)
 		case due.link.delivery != nil && due.link.delivery != taken:
 			s.deferred = append(s.deferred, due)

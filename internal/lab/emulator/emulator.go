@@ -41,8 +41,10 @@ type Emulator struct {
 	options     Options
 	shards      []*shard
 	workerCount int
-	// ports is indexed by PoP, then provider.
-	ports      [][]port
+	// ports is indexed by PoP, then provider, and uplinks by site, then uplink.
+	ports, uplinks [][]port
+	// pathQueues is indexed by underlay.PathID. Each belongs to the shard of the path's destination.
+	pathQueues []paddedQueue
 	transition atomic.Pointer[transition]
 	// Until hasRebound, no node knows any advertised port but the first.
 	hasRebound atomic.Bool
@@ -72,9 +74,12 @@ func New(options Options) (*Emulator, error) {
 }
 
 func newEmulator(options Options, shardCount int) *Emulator {
-	emulator := &Emulator{options: options, workerCount: shardCount}
+	emulator := &Emulator{options: options, workerCount: shardCount, pathQueues: make([]paddedQueue, len(options.Network.Paths))}
 	for range options.Network.PoPs {
 		emulator.ports = append(emulator.ports, make([]port, len(options.Network.Providers)))
+	}
+	for range options.Network.Sites {
+		emulator.uplinks = append(emulator.uplinks, make([]port, options.Network.UplinkCount))
 	}
 	for range shardCount {
 		emulator.shards = append(emulator.shards, newShard(emulator))
@@ -82,6 +87,19 @@ func newEmulator(options Options, shardCount int) *Emulator {
 	state := underlay.NewState(options.Network, nil)
 	emulator.transition.Store(&transition{previous: state, current: state})
 	return emulator
+}
+
+// attachQueues connects a new link to the queues that it shares with others.
+func (e *Emulator) attachQueues(l *link) {
+	switch source, destination := l.source, l.destination; {
+	case l.isPath():
+		l.sourcePort, l.destinationPort = &e.ports[source.Index][l.provider], &e.ports[destination.Index][l.provider]
+		l.pathQueue = &e.pathQueues[e.options.Network.GetPathID(source.Index, destination.Index, l.provider)].queue
+	case source.Kind == underlay.KindSite:
+		l.sourcePort = &e.uplinks[source.Index][source.Uplink]
+	case destination.Kind == underlay.KindSite:
+		l.destinationPort = &e.uplinks[destination.Index][destination.Uplink]
+	}
 }
 
 // Run carries datagrams until ctx ends, and then closes the sockets.

@@ -28,7 +28,7 @@ func newSite(index int) underlay.Endpoint {
 
 func buildOptions(t testing.TB, popCount int) Options {
 	definition := scenario.Default()
-	definition.Underlay.PoPs = popCount
+	definition.Underlay.PoPs, definition.Underlay.Members, definition.Sites.Uplinks = popCount, map[string]int{"default": 4}, 2
 	network, err := underlay.Build(definition)
 	require.NoError(t, err)
 	plan, reservation, err := underlay.ReserveAddressPlan()
@@ -93,6 +93,8 @@ func TestEndpointsSeeAdvertisedAddresses(t *testing.T) {
 	for name, pair := range map[string][2]underlay.Endpoint{
 		"path":    {newPoP(1), newPoP(4)},
 		"access":  {newSite(1), newPoP(1)},
+		"lan":     {newMember(1, 0), newMember(1, 3)},
+		"uplink":  {{Kind: underlay.KindSite, Index: 1, Uplink: 1}, newMember(1, 2)},
 		"control": {{Kind: underlay.KindPoPControl, Index: 1}, controller},
 		"raft":    {{Kind: underlay.KindController, Index: 2}, controller},
 	} {

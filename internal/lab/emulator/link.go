@@ -19,7 +19,11 @@ type queue struct {
 
 // enqueue returns when a datagram of wireSize bytes has been transmitted. Shards may call it out of
 // time order. A single "busy until" time would then charge the lag between them as queueing delay.
+// A capacityMbps of 0 is unlimited.
 func (q *queue) enqueue(now time.Duration, wireSize int, capacityMbps float64) (departureTime time.Duration, ok bool) {
+	if capacityMbps == 0 {
+		return now, true
+	}
 	if now > q.updateTime {
 		q.updateTime, q.backlog = now, max(0, q.backlog-(now-q.updateTime))
 	}
@@ -30,7 +34,14 @@ func (q *queue) enqueue(now time.Duration, wireSize int, capacityMbps float64) (
 	return now + q.backlog, true
 }
 
-// port is a PoP's connection to one provider. The padding gives each direction its own cache line.
+// paddedQueue has its own cache line, because its neighbors in a slice belong to other shards.
+type paddedQueue struct {
+	queue
+	_ [48]byte
+}
+
+// port is a PoP's connection to one provider, or an uplink of a site. The padding gives each
+// direction its own cache line.
 type port struct {
 	outboundMutex sync.Mutex
 	outbound      queue
@@ -44,7 +55,7 @@ type port struct {
 type link struct {
 	source, destination underlay.Endpoint
 	provider            int
-	// sourcePort and destinationPort are nil unless the link is a PoP-to-PoP path.
+	// sourcePort and destinationPort are set at both ends of a path, and at the site's end of an access link.
 	sourcePort, destinationPort *port
 
 	// These cache what state says about the link.
@@ -57,13 +68,16 @@ type link struct {
 	// delivery, unless nil, has datagrams of the link that no later one may overtake.
 	delivery *delivery
 
-	queue       queue
-	random      rand.PCG
-	isInBurst   bool
-	lastDueTime [stageCount]time.Duration
+	// pathQueue is shared by the links between the members of two PoPs. It is nil for other links.
+	pathQueue *queue
+	random    rand.PCG
+	isInBurst bool
+	// propagatingCount is the number of datagrams in stagePropagation.
+	propagatingCount int
+	lastDueTime      [stageCount]time.Duration
 }
 
-func (l *link) isPath() bool { return l.sourcePort != nil }
+func (l *link) isPath() bool { return underlay.IsPath(l.source, l.destination) }
 
 func (l *link) applyState(state *underlay.State) {
 	l.state, l.conditions = state, state.GetLink(l.source, l.destination, l.provider)
@@ -72,8 +86,10 @@ func (l *link) applyState(state *underlay.State) {
 		l.sourcePortMbps = state.GetPortCapacity(l.source.Index, l.provider)
 		l.destinationPortMbps = state.GetPortCapacity(l.destination.Index, l.provider)
 	case l.source.Kind == underlay.KindSite:
+		l.sourcePortMbps, _ = state.GetUplinkCapacity(l.source)
 		l.sourcePortIndex.Store(int32(state.CountRebinds(l.source.Index, l.destination.Index, l.provider) % underlay.AdvertisedPortCount))
 	case l.destination.Kind == underlay.KindSite:
+		_, l.destinationPortMbps = state.GetUplinkCapacity(l.destination)
 		l.destinationPortIndex = state.CountRebinds(l.destination.Index, l.source.Index, l.provider) % underlay.AdvertisedPortCount
 	}
 }
@@ -84,16 +100,16 @@ func (l *link) admitDatagram(now time.Duration, wireSize int) (arrivalTime time.
 	if l.conditions.Down || wireSize > l.conditions.MTU {
 		return 0, false
 	}
-	if l.isPath() {
+	if l.sourcePortMbps > 0 {
 		l.sourcePort.outboundMutex.Lock()
 		now, ok = l.sourcePort.outbound.enqueue(now, wireSize, l.sourcePortMbps)
 		l.sourcePort.outboundMutex.Unlock()
 		if !ok {
 			return 0, false
 		}
-		if now, ok = l.queue.enqueue(now, wireSize, l.conditions.CapacityMbps); !ok {
-			return 0, false
-		}
+	}
+	if now, ok = l.pathQueue.enqueue(now, wireSize, l.conditions.CapacityMbps); !ok {
+		return 0, false
 	}
 	if l.conditions.Jitter > 0 {
 		now += time.Duration(l.drawUniform() * float64(l.conditions.Jitter))

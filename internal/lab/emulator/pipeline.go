@@ -49,10 +49,7 @@ func (p *pipeline) findLink(sourceAddress, destinationAddress [4]byte) *link {
 	if found == nil {
 		found = &link{source: source, destination: destination, provider: provider}
 		found.random.Seed(key, key^uint64(options.Network.Seed))
-		if source.Kind == underlay.KindPoP && destination.Kind == underlay.KindPoP {
-			found.sourcePort = &p.emulator.ports[source.Index][provider]
-			found.destinationPort = &p.emulator.ports[destination.Index][provider]
-		}
+		p.emulator.attachQueues(found)
 		p.links[key] = found
 	}
 	return found
@@ -87,9 +84,10 @@ func (p *pipeline) acceptMessage(message *mmsg.Message, portIndex int, entryTime
 
 func (p *pipeline) observeDatagram(link *link, payload []byte, entryTime time.Duration, isCarried bool) {
 	observer := p.emulator.options.Observer
-	if link.isPath() {
+	if link.source.Kind == underlay.KindPoP && link.destination.Kind == underlay.KindPoP {
 		observer.ObserveDatagram(&evidence.Datagram{
-			Link:    evidence.Link{Source: link.source.Index, Destination: link.destination.Index, Provider: link.provider},
+			Link:         evidence.Link{Source: link.source.Index, Destination: link.destination.Index, Provider: link.provider},
+			SourceMember: link.source.Member, DestinationMember: link.destination.Member,
 			Payload: payload, Time: entryTime, IsDropped: !isCarried,
 		})
 	}
@@ -105,7 +103,9 @@ func (p *pipeline) scheduleCopy(link *link, payload []byte, arrivalTime time.Dur
 	clone := p.pool.clonePayload(payload)
 	clone.link, clone.destinationPortMbps = link, link.destinationPortMbps
 	link.corruptPayload(clone.payload)
-	if link.isPath() {
+	// When an uplink loses its limit, new datagrams must still follow those in flight.
+	if link.destinationPortMbps > 0 || link.propagatingCount > 0 {
+		link.propagatingCount++
 		p.scheduleDatagram(clone, stagePropagation, arrivalTime)
 	} else {
 		p.scheduleDatagram(clone, stageDelivery, arrivalTime)
@@ -124,6 +124,7 @@ func (p *pipeline) releaseDue(now time.Duration, deliver func(*datagram)) {
 	propagating, delivering := &p.wheels[stagePropagation], &p.wheels[stageDelivery]
 	for arrived := propagating.popDue(now); arrived != nil; arrived = propagating.popDue(now) {
 		link, wireSize := arrived.link, len(arrived.payload)+wire.IPv4Overhead
+		link.propagatingCount--
 		if dueTime, ok := link.destinationPort.inbound.enqueue(arrived.dueTime, wireSize, arrived.destinationPortMbps); ok {
 			p.scheduleDatagram(arrived, stageDelivery, dueTime)
 		} else {

@@ -43,7 +43,7 @@ func newSimulation(t testing.TB, popCount int, faults ...string) *simulation {
 func (s *simulation) setFaults(texts ...string) {
 	var faults []underlay.Fault
 	for _, text := range texts {
-		faults = append(faults, parseFault(s.t, text))
+		faults = append(faults, parseFault(s.t, text, 0))
 	}
 	require.NoError(s.t, s.emulator.SetFaults(faults))
 	s.emulator.transition.Load().time = s.now

@@ -169,7 +169,7 @@ func (s *shard) acceptBundle(host int, bundle []byte, entryTime time.Duration) {
 		// The kernel counts a dropped bundle as one datagram. The gaps of reordered bundles sum to 0.
 		s.health.SocketDrops += uint64(int32(sequence - s.nextSequences[host]))
 		s.nextSequences[host] = sequence + 1
-		site := s.plan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: frame.Site}, 0)
+		site := s.plan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: frame.Site, Uplink: frame.Uplink}, 0)
 		message := mmsg.Message{Data: frame.Payload, SegmentSize: len(frame.Payload), Remote: site, Local: frame.Remote.Addr()}
 		s.health.ReceivedDatagrams += uint64(s.acceptMessage(&message, int(frame.Remote.Port()-s.plan.GetAdvertisedPort(0)), entryTime))
 	}

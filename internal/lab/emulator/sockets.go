@@ -62,7 +62,8 @@ func probeBufferSize(options mmsg.Options) (int, error) {
 
 // buildSteering returns a SO_REUSEPORT program that selects the shard by the destination
 // address, and one of its sockets by a hash of both addresses. So one socket receives a whole link.
-// The sites of one host count as one destination, so that their datagrams share bundles.
+// The sites of one host count as one destination, so that their datagrams share bundles. So do the
+// members of a PoP, which share the inbound queues of its ports.
 func buildSteering(shardCount, socketsPerShard, hostCount int) []bpf.Instruction {
 	const (
 		networkHeaderOffset = 1<<32 - 0x100000 // SKF_NET_OFF
@@ -73,9 +74,7 @@ func buildSteering(shardCount, socketsPerShard, hostCount int) []bpf.Instruction
 		// shards, while consecutive PoPs still get consecutive ones: each provider adds 19.
 		foldingModulus = 1<<underlay.AddressIndexBits - 19
 	)
-	getFirstAddress := func(kind underlay.Kind) uint32 {
-		return binary.BigEndian.Uint32(underlay.AddressPlan{}.GetListenAddress(underlay.Endpoint{Kind: kind}, 0).Addr().AsSlice())
-	}
+	firstSiteAddress := underlay.AddressPlan{}.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite}, 0).Addr()
 	return []bpf.Instruction{
 		bpf.LoadAbsolute{Off: destinationOffset, Size: 4},
 		bpf.StoreScratch{Src: bpf.RegA, N: 0},
@@ -89,8 +88,9 @@ func buildSteering(shardCount, socketsPerShard, hostCount int) []bpf.Instruction
 		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: uint32(shardCount)},
 		bpf.TAX{},
 		bpf.LoadScratch{Dst: bpf.RegA, N: 0},
-		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: getFirstAddress(underlay.KindSite), SkipTrue: 3},
-		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: getFirstAddress(underlay.KindSiteHost), SkipTrue: 2},
+		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: binary.BigEndian.Uint32(firstSiteAddress.AsSlice()), SkipTrue: 2},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: ^uint32(underlay.AddressMemberMask)},
+		bpf.Jump{Skip: 2},
 		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: 1<<underlay.AddressIndexBits - 1},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(hostCount)},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: foldingModulus},

@@ -23,7 +23,7 @@ const transitSecondCount = 3
 
 // senderCounters has no lock, because a descheduled holder would soon block every emulator worker.
 type senderCounters struct {
-	probeCount, controlBytes atomic.Uint64
+	probeCount, controlBytes, lanCount atomic.Uint64
 	// Each element of transit is a second in the high 32 bits and its packet count in the low ones.
 	transit [transitSecondCount]atomic.Uint64
 	// Senders belong to different emulator shards and must not share a cache line.
@@ -37,15 +37,21 @@ type recording struct {
 	loads            *loadTable
 }
 
-// Datagram is a datagram from one PoP to another, as the sender wrote it.
+// Datagram is a datagram from one PoP member to another, as the sender wrote it.
 type Datagram struct {
+	// Link has the same PoP at both ends for a datagram on its LAN.
 	Link
+	SourceMember, DestinationMember int
 	// Payload is the UDP payload before any corruption. The observer does not retain it.
 	Payload []byte
 	// Time is when the datagram entered the emulator.
 	Time time.Duration
 	// IsDropped is set when the datagram does not get as far as the destination's port.
 	IsDropped bool
+}
+
+func (d *Datagram) isOnLAN() bool {
+	return d.Source == d.Destination && d.SourceMember != d.DestinationMember
 }
 
 // NewObserver returns an observer of a network of the given size.
@@ -77,18 +83,23 @@ func (r *recording) convertTime(clock time.Duration) (offset time.Duration, isRe
 	return offset, offset >= 0 && offset < r.duration
 }
 
-// ObserveDatagram must be called once for each datagram that a PoP sends to another, dropped ones
+// ObserveDatagram must be called once for each datagram that a member sends to another, dropped ones
 // included, before the datagram is delivered.
 func (o *Observer) ObserveDatagram(datagram *Datagram) {
 	recording := o.recording.Load()
 	content := o.observeRecords(datagram, recording)
 	size := len(datagram.Payload) + wire.IPv4Overhead
 	offset, isRecorded := recording.convertTime(datagram.Time)
+	sender := &o.senders[datagram.Source]
+	if datagram.isOnLAN() {
+		if isRecorded {
+			sender.lanCount.Add(1)
+		}
+		return
+	}
 	if isRecorded {
 		recording.loads.addDatagram(offset, datagram, size, content.hasBulk)
 	}
-
-	sender := &o.senders[datagram.Source]
 	if content.transitCount > 0 {
 		second := uint64(datagram.Time / time.Second)
 		slot := &sender.transit[second%transitSecondCount]
@@ -140,6 +151,10 @@ func (o *Observer) observeRecords(datagram *Datagram, recording *recording) data
 }
 
 func (o *Observer) observePacket(datagram *Datagram, header wire.RouteHeader, payload []byte, recording *recording) {
+	if datagram.isOnLAN() {
+		o.tracker.trackLANHop(datagram, header, payload)
+		return
+	}
 	path, ingressTime := o.tracker.trackHop(datagram, header, payload)
 	// The last packets of a run reach their ingress PoP after its end.
 	if offset := ingressTime - recording.origin; offset >= 0 && recording.duration > 0 {
@@ -183,6 +198,7 @@ func (o *Observer) Collect() Wire {
 	for pop := range o.senders {
 		sender := &o.senders[pop]
 		result.ProbeCount += sender.probeCount.Load()
+		result.LANDatagramCount += sender.lanCount.Load()
 		result.LinkControlBytes += sender.controlBytes.Load()
 	}
 	for replica := range o.controllers {

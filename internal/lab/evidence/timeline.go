@@ -48,15 +48,17 @@ type NodeOutage struct {
 	// Role is RolePoP or RoleController, and Index counts within the role.
 	Role  string
 	Index int
+	// Member counts within a PoP.
+	Member int
 	Interval
 	// IsDiskStale is set when the node restarts with its files from time 0, and IsDiskEmpty when
 	// it restarts with none.
 	IsDiskStale, IsDiskEmpty bool
 }
 
-// Drain is the time from the request to drain a PoP until the request to undrain it.
+// Drain is the time from the request to drain a PoP member until the request to undrain it.
 type Drain struct {
-	PoP int
+	PoP, Member int
 	Interval
 }
 

@@ -25,6 +25,7 @@ const (
 type packetTracker struct {
 	seed    maphash.Seed
 	buckets []trackerBucket
+	lan     lanTable
 
 	resultMutex sync.Mutex
 	result      Wire

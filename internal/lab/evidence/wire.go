@@ -23,6 +23,8 @@ type Wire struct {
 	// ProbeCount is the number of PoP-to-PoP datagrams without customer data. LinkControlBytes
 	// counts those whole, plus the control records in the other datagrams.
 	ProbeCount, LinkControlBytes uint64
+	// LANDatagramCount is the number of datagrams between the members of a PoP.
+	LANDatagramCount uint64
 	// ControllerBytes holds the traffic of each replica.
 	ControllerBytes []ByteCounts
 }
@@ -35,8 +37,8 @@ type ByteCounts struct {
 // Anomaly is a hop that breaks loop freedom or the packet's list.
 type Anomaly struct {
 	Time time.Duration
-	// IsLoop means that the copy was sent to a PoP that it had left. Otherwise it was diverted:
-	// its route header changed on the way, or the hop is not the one in its list.
+	// IsLoop means that the copy was sent to a PoP or member that it had left. Otherwise it was
+	// diverted: its route header changed on the way, or the hop is not the one in its list.
 	IsLoop bool
 	Reason string
 	Label  uint32

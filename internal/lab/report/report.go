@@ -90,6 +90,9 @@ type Scale struct {
 	Controllers int `json:"controllers"`
 	Processes   int `json:"processes"`
 	Flows       int `json:"flows"`
+	// Members and Uplinks are totals over all PoPs and sites.
+	Members int `json:"members"`
+	Uplinks int `json:"uplinks"`
 }
 
 // Violation is one reason why a promise failed.
@@ -245,14 +248,15 @@ type Config struct {
 
 // Overhead is the control traffic of the whole network.
 type Overhead struct {
-	ProbesPerSecond      float64 `json:"probes_per_second"`
-	LinkControlMbps      float64 `json:"link_control_mbps"`
-	ControllerInMbps     float64 `json:"controller_in_mbps"`
-	ControllerOutMbps    float64 `json:"controller_out_mbps"`
-	Epochs               int     `json:"epochs"`
-	MaxControllerInMbps  float64 `json:"max_controller_in_mbps"`
-	MaxControllerOutMbps float64 `json:"max_controller_out_mbps"`
-	ProbedPaths          int     `json:"probed_paths"`
+	ProbesPerSecond       float64 `json:"probes_per_second"`
+	LinkControlMbps       float64 `json:"link_control_mbps"`
+	ControllerInMbps      float64 `json:"controller_in_mbps"`
+	ControllerOutMbps     float64 `json:"controller_out_mbps"`
+	Epochs                int     `json:"epochs"`
+	MaxControllerInMbps   float64 `json:"max_controller_in_mbps"`
+	MaxControllerOutMbps  float64 `json:"max_controller_out_mbps"`
+	ProbedPaths           int     `json:"probed_paths"`
+	LANDatagramsPerSecond float64 `json:"lan_datagrams_per_second"`
 }
 
 // Exit codes of `lab run`. Code 2, bad input, has no report.

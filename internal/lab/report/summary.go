@@ -49,8 +49,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 }
 
 func (r *Report) describeScale() string {
-	return fmt.Sprintf("%d PoPs, %d paths, %d sites, %d controllers, %d flows, %g s",
-		r.Scale.PoPs, r.Scale.Paths, r.Scale.Sites, r.Scale.Controllers, r.Scale.Flows, r.DurationSeconds)
+	return fmt.Sprintf("%d PoPs with %d members, %d paths, %d sites with %d uplinks, %d controllers, %d flows, %g s",
+		r.Scale.PoPs, r.Scale.Members, r.Scale.Paths, r.Scale.Sites, r.Scale.Uplinks, r.Scale.Controllers, r.Scale.Flows, r.DurationSeconds)
 }
 
 func (r *Report) describeResult() string {

@@ -16,6 +16,8 @@ const (
 	ActionSetPaths     = "set_paths"
 	ActionSetPort      = "set_port"
 	ActionSetAccess    = "set_access"
+	ActionSetUplink    = "set_uplink"
+	ActionSetMember    = "set_member"
 	ActionKill         = "kill"
 	ActionPause        = "pause"
 	ActionPartition    = "partition"
@@ -73,6 +75,11 @@ type Event struct {
 	OneWay     bool     `yaml:"one_way,omitempty"`
 	// SitesPercent is read through CountSelectedSites.
 	SitesPercent *float64 `yaml:"sites_percent,omitempty"`
+	Uplink       int      `yaml:"uplink,omitempty"`
+	// Member is nil for all members of the PoP.
+	Member *int `yaml:"member,omitempty"`
+	// LAN selects a member's links to the other members instead of its providers.
+	LAN bool `yaml:"lan,omitempty"`
 
 	LinkValues `yaml:",inline"`
 	Rebind     bool   `yaml:"rebind,omitempty"`
@@ -140,10 +147,8 @@ type actionSchema struct {
 }
 
 var (
-	linkValueKeys = []string{
-		"down", "loss_percent", "loss_burst", "add_delay_ms", "jitter_ms", "capacity_mbps", "mtu",
-		"duplicate_percent", "corrupt_percent",
-	}
+	impairmentKeys   = []string{"down", "loss_percent", "loss_burst", "add_delay_ms", "jitter_ms", "mtu", "duplicate_percent", "corrupt_percent"}
+	linkValueKeys    = slices.Concat(impairmentKeys, []string{"capacity_mbps"})
 	siteActionSchema = actionSchema{[][]string{{"pop"}}, []string{"sites_percent"}}
 	actionSchemas    = map[string]actionSchema{
 		ActionSetPaths: {[][]string{linkValueKeys}, []string{"providers", "from", "to", "one_way"}},
@@ -152,11 +157,13 @@ var (
 			[][]string{{"pop"}, append([]string{"rebind"}, linkValueKeys...)},
 			[]string{"sites_percent", "providers", "one_way"},
 		},
-		ActionKill:         {[][]string{{"pop", "controller"}}, []string{"disk"}},
-		ActionPause:        {[][]string{{"pop", "controller"}}, nil},
+		ActionSetUplink:    {[][]string{{"pop"}, linkValueKeys}, []string{"sites_percent", "uplink", "one_way"}},
+		ActionSetMember:    {[][]string{{"pop"}, {"member"}, impairmentKeys}, []string{"providers", "lan", "one_way"}},
+		ActionKill:         {[][]string{{"pop", "controller"}}, []string{"member", "disk"}},
+		ActionPause:        {[][]string{{"pop", "controller"}}, []string{"member"}},
 		ActionPartition:    {[][]string{{"pops", "controller"}}, []string{"one_way"}},
 		ActionCutCable:     {[][]string{{"cable"}}, nil},
-		ActionDrain:        {[][]string{{"pop"}}, []string{"restart"}},
+		ActionDrain:        {[][]string{{"pop"}}, []string{"member", "restart"}},
 		ActionMoveSites:    siteActionSchema,
 		ActionMovePrefixes: siteActionSchema,
 		ActionDeleteSites:  siteActionSchema,
@@ -194,12 +201,15 @@ func (e *Event) validate(v *validator, duration time.Duration) {
 	if e.Controller != "" {
 		v.checkOneOf("controller", e.Controller,
 			ControllerLeader, ControllerFollower, ControllerMinority, ControllerMajority, ControllerAll)
-		v.check(e.PoP == "" && e.PoPs == nil, "controller", "an event selects either controllers or PoPs")
+		v.check(e.PoP == "" && e.PoPs == nil && e.Member == nil, "controller", "an event selects either controllers or PoPs")
 	}
 	if e.Disk != "" {
 		v.checkOneOf("disk", e.Disk, DiskKeep, DiskEmpty, DiskStale)
 		v.check(e.For > 0 || e.Disk == DiskKeep, "disk", "%q needs `for`, the time until the restart", e.Disk)
 	}
+	v.check(!e.LAN || e.Providers == nil, "lan", "an event selects either the LAN or providers")
+	checkRange(v, "member", e.Member, 0, MaxMembers-1)
+	checkRange(v, "uplink", &e.Uplink, 0, MaxUplinks-1)
 	checkRange(v, "sites_percent", e.SitesPercent, 0.001, 100)
 	checkRange(v, "loss_percent", e.LossPercent, 0, 100)
 	checkRange(v, "loss_burst", e.LossBurst, 1, 1_000_000)

@@ -15,6 +15,8 @@ import (
 // Limits of a scenario.
 const (
 	MaxPoPs        = 512
+	MaxMembers     = 16
+	MaxUplinks     = 4
 	MaxSites       = 100_000
 	MaxControllers = 7
 	MaxFlows       = 1_000_000
@@ -51,7 +53,12 @@ type Underlay struct {
 	PathsFile        string  `yaml:"paths_file,omitempty"`
 	PathCapacityMbps float64 `yaml:"path_capacity_mbps"`
 	PortCapacityMbps float64 `yaml:"port_capacity_mbps"`
+	// Members holds the number of processes by PoP name, and under DefaultMembersKey for other PoPs.
+	Members map[string]int `yaml:"members,omitempty"`
 }
+
+// DefaultMembersKey is the key of Underlay.Members for the PoPs that it does not name.
+const DefaultMembersKey = "default"
 
 // Sites describes the customer sites.
 type Sites struct {
@@ -59,6 +66,8 @@ type Sites struct {
 	Count        int     `yaml:"count,omitempty"`
 	Tenants      int     `yaml:"tenants"`
 	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// Uplinks is the number of Internet connections of each site.
+	Uplinks int `yaml:"uplinks"`
 }
 
 // Values of Traffic.Class.
@@ -116,7 +125,7 @@ func Default() *Scenario {
 		Duration:    30 * time.Second,
 		Controllers: 3,
 		Underlay:    Underlay{PoPs: defaultPoPCount, PathCapacityMbps: 1000, PortCapacityMbps: 10_000},
-		Sites:       Sites{Tenants: 1, ZipfExponent: 0.8},
+		Sites:       Sites{Tenants: 1, ZipfExponent: 0.8, Uplinks: 1},
 	}
 }
 

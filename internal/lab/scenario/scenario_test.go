@@ -43,8 +43,8 @@ func TestLoadReadsEveryKeyAndMarshalRoundTrips(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "example.yaml"), []byte(everyKey), 0o600))
 	loaded, err := Load(filepath.Join(directory, "example.yaml"))
 	require.NoError(t, err)
-	assert.Equal(t, Underlay{0, filepath.Join(directory, "data/paths.csv"), 100, 500}, loaded.Underlay)
-	assert.Equal(t, Sites{90, 3, 0}, loaded.Sites)
+	assert.Equal(t, Underlay{0, filepath.Join(directory, "data/paths.csv"), 100, 500, nil}, loaded.Underlay)
+	assert.Equal(t, Sites{90, 3, 0, 1}, loaded.Sites)
 	assert.Equal(t, []Traffic{
 		{"calls", ClassVoice, PairsZipf, 0, 20, NameList{"iad"}, NameList{"lhr"}, 0.5, 64, true, time.Second, 30 * time.Second},
 		{"traffic-1", ClassDefault, PairsAllPoPs, 1.1, 1, nil, nil, 50, 200, false, 0, 0},
@@ -69,6 +69,8 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		"underlay: {pops: 8, paths_file: a.csv}":             "underlay.pops: pops and paths_file are mutually exclusive",
 		"underlay: {path_capacity_mbps: .nan}":               "underlay.path_capacity_mbps: ",
 		"sites: {count: 1000000}":                            "sites.count: 1000000 is outside",
+		"sites: {uplinks: 5}":                                "sites.uplinks: 5 is outside the range 1 to 4",
+		"underlay: {members: {iad: 17}}":                     "underlay.members.iad: 17 is outside the range 1 to 16",
 		"traffic: [{flow: 3}]":                               `traffic[0]: unknown key "flow"`,
 		"traffic: [{class: video}]":                          `traffic[0].class: "video" is not one of`,
 		"traffic: [{packet_bytes: 1501}]":                    "traffic[0].packet_bytes: 1501 is outside the range 64 to 1500",

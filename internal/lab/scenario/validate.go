@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -91,6 +92,10 @@ func (s *Scenario) Validate() error {
 	}
 	checkRange(v, "underlay.path_capacity_mbps", &s.Underlay.PathCapacityMbps, minCapacityMbps, maxCapacityMbps)
 	checkRange(v, "underlay.port_capacity_mbps", &s.Underlay.PortCapacityMbps, minCapacityMbps, maxCapacityMbps)
+	for _, name := range slices.Sorted(maps.Keys(s.Underlay.Members)) {
+		checkRange(v, "underlay.members."+name, new(s.Underlay.Members[name]), 1, MaxMembers)
+	}
+	checkRange(v, "sites.uplinks", &s.Sites.Uplinks, 1, MaxUplinks)
 	checkRange(v, "sites.count", &s.Sites.Count, 0, MaxSites)
 	checkRange(v, "sites.tenants", &s.Sites.Tenants, 1, MaxSites)
 	checkRange(v, "sites.zipf_exponent", &s.Sites.ZipfExponent, 0, maxZipfExponent)

@@ -24,7 +24,7 @@ var diskPreparations = map[string]func(*node) error{
 
 // snapshotDisks keeps the current files of every controller and PoP for `disk: stale`.
 func (l *Lab) snapshotDisks() error {
-	for _, n := range slices.Concat(l.controllers, l.pops) {
+	for _, n := range slices.Concat(l.controllers, l.members) {
 		if err := mirrorDirectory(n.getPath(dataName), n.getPath(snapshotName)); err != nil {
 			return err
 		}

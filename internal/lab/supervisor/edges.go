@@ -65,7 +65,7 @@ func (l *Lab) startTrafficHosts(ctx context.Context) error {
 		}
 	}
 	return runConcurrently(l.trafficHosts, func(index int, host *node) error {
-		config := traffic.Config{Flows: l.Plan.Flows, Probes: l.Plan.Probes, Addresses: l.addresses, HostIndex: index}
+		config := traffic.Config{Flows: l.Plan.Flows, Probes: l.Plan.Probes, Addresses: l.addresses, HostIndex: index, UplinkCount: l.network.UplinkCount}
 		return host.worker.Invoke(ctx, "Configure", config)
 	})
 }

@@ -28,17 +28,19 @@ type action struct {
 func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, error) {
 	fault, state := &underlay.Fault{Event: event}, l.getSiteState()
 	var victims []*node
+	var victimName string
 	if event.Controller != "" {
 		victims = l.selectControllers(ctx, event.Controller)
 		for _, n := range victims {
 			fault.Controllers = append(fault.Controllers, n.index)
 		}
 	} else if event.PoP != "" {
-		pop, err := l.selectPoP(ctx, event.PoP)
+		pop, err := l.selectPoP(ctx, &event)
 		if err != nil {
 			return nil, err
 		}
-		victims, fault.Event.PoP, fault.Sites = []*node{pop}, pop.name, state.selectSites(pop.index, &event)
+		victims, victimName = pop.selectMembers(&event)
+		fault.Event.PoP, fault.Sites = pop.name, state.selectSites(pop.index, &event)
 	}
 
 	result := &action{description: describeEvent(event, victims)}
@@ -53,7 +55,7 @@ func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, 
 			return runConcurrently(victims, func(_ int, n *node) error { return l.setProcessFault(n, &event, isActive) })
 		}
 	case scenario.ActionDrain:
-		result.setActive = (&drain{lab: l, pop: victims[0], hasRestart: event.Restart}).setActive
+		result.setActive = (&drain{lab: l, name: victimName, members: victims, hasRestart: event.Restart}).setActive
 	case scenario.ActionMoveSites:
 		result.setActive = editSites(func(_ int, config *siteConfig, _ bool) { slices.Reverse(config.pops[:]) })
 	case scenario.ActionDeleteSites:
@@ -129,7 +131,7 @@ func (l *Lab) setProcessFault(n *node, event *scenario.Event, isActive bool) (er
 func (l *Lab) beginOutage(n *node, disk string) {
 	l.editTimeline(func(timeline *evidence.Timeline) {
 		timeline.NodeOutages = append(timeline.NodeOutages, evidence.NodeOutage{
-			Role: n.role, Index: n.index, Interval: l.beginInterval(),
+			Role: n.role, Index: n.index, Member: n.member, Interval: l.beginInterval(),
 			IsDiskStale: disk == scenario.DiskStale, IsDiskEmpty: disk == scenario.DiskEmpty,
 		})
 	})
@@ -142,7 +144,7 @@ func (l *Lab) endOutages(n *node) {
 	}
 	l.editTimeline(func(timeline *evidence.Timeline) {
 		for index := range timeline.NodeOutages {
-			if outage := &timeline.NodeOutages[index]; outage.Role == n.role && outage.Index == n.index {
+			if outage := &timeline.NodeOutages[index]; outage.Role == n.role && outage.Index == n.index && outage.Member == n.member {
 				outage.End = min(outage.End, l.readTime())
 			}
 		}

@@ -55,8 +55,10 @@ type Lab struct {
 	// abortStart makes Start fail. It has no effect afterwards.
 	abortStart context.CancelCauseFunc
 
-	emulator                        *node
-	controllers, pops, trafficHosts []*node
+	emulator *node
+	pops     []*popGroup
+	// members holds those of all PoPs.
+	controllers, members, trafficHosts []*node
 	// namespaceHolders and namespaceEdges have one element for each namespace site.
 	namespaceHolders, namespaceEdges []*node
 
@@ -138,7 +140,7 @@ func (l *Lab) stopNodes() {
 
 // listNodes returns the nodes that have a role in the report.
 func (l *Lab) listNodes() []*node {
-	return slices.Concat([]*node{l.emulator}, l.controllers, l.pops, l.trafficHosts, l.namespaceEdges)
+	return slices.Concat([]*node{l.emulator}, l.controllers, l.members, l.trafficHosts, l.namespaceEdges)
 }
 
 // readTime returns the offset from time 0.

@@ -50,10 +50,12 @@ func (l *Lab) writeSites(ctx context.Context, sites []int, edit func(site int, c
 
 // drain is the state of one drain event.
 type drain struct {
-	lab        *Lab
-	pop        *node
+	lab *Lab
+	// name is that of a PoP or of one member.
+	name       string
+	members    []*node
 	hasRestart bool
-	// timelineIndex locates the drain in Timeline.Drains.
+	// timelineIndex locates the first member's element of Timeline.Drains.
 	timelineIndex int
 	cancelRestart context.CancelFunc
 	restarting    sync.WaitGroup
@@ -68,17 +70,21 @@ func (d *drain) setActive(ctx context.Context, isActive bool) error {
 	l.editTimeline(func(timeline *evidence.Timeline) {
 		if isActive {
 			d.timelineIndex = len(timeline.Drains)
-			timeline.Drains = append(timeline.Drains, evidence.Drain{PoP: d.pop.index, Interval: l.beginInterval()})
-		} else {
-			timeline.Drains[d.timelineIndex].End = l.readTime()
+		}
+		for offset, n := range d.members {
+			if isActive {
+				timeline.Drains = append(timeline.Drains, evidence.Drain{PoP: n.index, Member: n.member, Interval: l.beginInterval()})
+			} else {
+				timeline.Drains[d.timelineIndex+offset].End = l.readTime()
+			}
 		}
 	})
-	_, err := l.api.Apply(ctx, vasterlinev1.NewSetDrained(d.pop.name, "", isActive))
+	_, err := l.api.Apply(ctx, vasterlinev1.NewSetDrained(d.name, "", isActive))
 	if err == nil && isActive && d.hasRestart {
 		ctx, d.cancelRestart = context.WithCancel(ctx)
 		d.restarting.Go(func() {
 			if err := d.restartWhenSafe(ctx); err != nil {
-				l.printEvent("pop %s was not restarted, because its drain did not complete: %v", d.pop.name, err)
+				l.printEvent("pop %s was not restarted, because its drain did not complete: %v", d.name, err)
 			}
 		})
 		l.tasks.Go(d.restarting.Wait)
@@ -89,23 +95,25 @@ func (d *drain) setActive(ctx context.Context, isActive bool) error {
 func (d *drain) restartWhenSafe(ctx context.Context) error {
 	l := d.lab
 	err := l.waitUntil(ctx, func() (string, error) {
-		status, err := l.getNetworkStatus(ctx, d.pop.name)
+		status, err := l.getNetworkStatus(ctx, l.pops[d.members[0].index].name)
 		if len(status.GetPops()) == 0 {
-			return fmt.Sprintf("the status of pop %s: %v", d.pop.name, err), nil
+			return fmt.Sprintf("the status of pop %s: %v", d.name, err), nil
 		}
 		pop := status.GetPops()[0]
 		if pop.GetDrain().GetSafeToStop() {
 			return "", nil
 		}
 		return fmt.Sprintf("pop %s to drain: %d routes, %d packets/s",
-			d.pop.name, pop.GetDrain().GetRouteCount(), pop.GetCustomerPacketsPerSecond()), nil
+			d.name, pop.GetDrain().GetRouteCount(), pop.GetCustomerPacketsPerSecond()), nil
 	})
 	if err != nil {
 		return err
 	}
-	l.printEvent("restart pop %s, which is drained", d.pop.name)
-	l.beginOutage(d.pop, "")
-	defer l.endOutages(d.pop)
-	d.pop.stop(syscall.SIGTERM)
-	return d.pop.start(nil)
+	l.printEvent("restart pop %s, which is drained", d.name)
+	return runConcurrently(d.members, func(_ int, n *node) error {
+		l.beginOutage(n, "")
+		defer l.endOutages(n)
+		n.stop(syscall.SIGTERM)
+		return n.start(nil)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -39,7 +40,9 @@ var commonSettings = nodeconfig.Common{DataDirectory: dataName, CredentialsDirec
 type node struct {
 	role, name, directory string
 	// index counts within the role. For the nodes of a namespace site it is the index of the site.
-	index   int
+	index int
+	// member counts within a PoP.
+	member  int
 	options process.Options
 	// worker is set unless the process is a product node.
 	worker worker.Client
@@ -57,7 +60,7 @@ func (l *Lab) isLarge() bool { return len(l.network.PoPs) >= largeLabPoPCount }
 
 // newNode returns a node that runs `vasterline ROLE run`.
 func (l *Lab) newNode(role, name string, index, maxProcs int) *node {
-	n := &node{role: role, name: name, index: index, directory: l.lease.NodePath(role, name)}
+	n := &node{role: role, name: name, index: index, directory: l.lease.NodePath(role, strings.ReplaceAll(name, "/", "+"))}
 	n.options = process.Options{
 		Arguments: []string{role, "run", "--config", n.getPath(configName)},
 		LogPath:   n.getPath(logName), MaxProcs: maxProcs, NiceIncrement: interactiveNiceIncrement,
@@ -81,8 +84,9 @@ func (l *Lab) weightPoPs() {
 		siteCounts[site.PrimaryPoP]++
 		siteCounts[site.SecondaryPoP]++
 	}
-	for index, n := range l.pops {
-		levelCount := int(math.Log(siteCounts[index]/slices.Min(siteCounts)) / math.Log(weightPerNiceLevel))
+	for _, n := range l.members {
+		// Every member has a session with every site of its PoP.
+		levelCount := int(math.Log(siteCounts[n.index]/slices.Min(siteCounts)) / math.Log(weightPerNiceLevel))
 		n.options.NiceIncrement = max(measuredNiceIncrement-levelCount, minLargeNiceIncrement)
 		// On one thread, a busy worker falls behind during a garbage collection or a large epoch.
 		if n.options.NiceIncrement < (measuredNiceIncrement+minLargeNiceIncrement)/2 {

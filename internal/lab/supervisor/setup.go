@@ -31,7 +31,7 @@ const (
 
 // getNodeMaxProcs is for PoPs and traffic hosts. On a crowded machine, a second thread adds only wake-ups.
 func (l *Lab) getNodeMaxProcs() int {
-	if len(l.network.PoPs) > 2*runtime.GOMAXPROCS(0) {
+	if l.network.CountMembers() > 2*runtime.GOMAXPROCS(0) {
 		return 1
 	}
 	return 2
@@ -43,9 +43,7 @@ func (l *Lab) startWorkers(ctx context.Context) error {
 	for index := range l.network.ControllerPoPs {
 		l.controllers = append(l.controllers, l.newNode(evidence.RoleController, fmt.Sprint("c", index+1), index, controllerMaxProcs))
 	}
-	for index, pop := range l.network.PoPs {
-		l.pops = append(l.pops, l.newNode(evidence.RolePoP, pop.Name, index, l.getNodeMaxProcs()))
-	}
+	l.definePoPs()
 	if l.isLarge() {
 		l.weightPoPs()
 		// A repair waits for the leader just when every PoP is busy.
@@ -71,8 +69,8 @@ func (l *Lab) startWorkers(ctx context.Context) error {
 	return l.startTrafficHosts(ctx)
 }
 
-func (l *Lab) listPorts(kind underlay.Kind, index int) (ports []nodeconfig.Port) {
-	endpoint := underlay.Endpoint{Kind: kind, Index: index}
+func (l *Lab) listPorts(kind underlay.Kind, n *node) (ports []nodeconfig.Port) {
+	endpoint := underlay.Endpoint{Kind: kind, Index: n.index, Member: n.member}
 	for provider, name := range l.network.Providers {
 		ports = append(ports, nodeconfig.Port{
 			Provider:  name,
@@ -95,7 +93,7 @@ func newCommonSettings(ports []nodeconfig.Port) nodeconfig.Common {
 }
 
 func (l *Lab) newControllerSettings(n *node) *nodeconfig.Controller {
-	ports := l.listPorts(underlay.KindController, n.index)
+	ports := l.listPorts(underlay.KindController, n)
 	return &nodeconfig.Controller{
 		Common: newCommonSettings(ports), Name: n.name, APIListen: ports[0].Listen, Ports: ports, EpochLog: epochLogName,
 		WakeInterval: min(l.getWakeInterval(), wakeIntervalPerPoP),
@@ -104,17 +102,7 @@ func (l *Lab) newControllerSettings(n *node) *nodeconfig.Controller {
 
 // getWakeInterval grows with the number of PoPs per core, because wake-ups cost more than packets.
 func (l *Lab) getWakeInterval() time.Duration {
-	return min(time.Duration(len(l.pops)/runtime.GOMAXPROCS(0))*wakeIntervalPerPoP, maxWakeInterval)
-}
-
-func (l *Lab) newPoPSettings(n *node) *nodeconfig.PoP {
-	settings := &nodeconfig.PoP{Common: newCommonSettings(l.listPorts(underlay.KindPoP, n.index)), Workers: 1}
-	settings.WakeInterval = l.getWakeInterval()
-	controlPorts := l.listPorts(underlay.KindPoPControl, n.index)
-	for provider, port := range l.listPorts(underlay.KindPoP, n.index) {
-		settings.Ports = append(settings.Ports, nodeconfig.PoPPort{Provider: port.Provider, Listen: port.Listen, ControlListen: controlPorts[provider].Listen})
-	}
-	return settings
+	return min(time.Duration(len(l.members)/runtime.GOMAXPROCS(0))*wakeIntervalPerPoP, maxWakeInterval)
 }
 
 // createCluster starts the first replica, and opens the clients of all.
@@ -169,25 +157,6 @@ func (l *Lab) applyInitialConfig(ctx context.Context) error {
 	return l.verifyPoPIDs(ctx)
 }
 
-// newPoPObject declares the initial capacities of the PoP's ports and paths.
-func (l *Lab) newPoPObject(index int) *vasterlinev1.Pop {
-	pop := l.network.PoPs[index]
-	object := &vasterlinev1.Pop{Name: pop.Name, Latitude: pop.Latitude, Longitude: pop.Longitude}
-	for provider, port := range l.listPorts(underlay.KindPoP, index) {
-		defaultMbps, overridesMbps := l.Plan.Scenario.Underlay.PathCapacityMbps, map[string]float64{}
-		for destination, peer := range l.network.PoPs {
-			if path := l.network.Paths[l.network.GetPathID(index, destination, provider)]; !path.Down && path.CapacityMbps != defaultMbps {
-				overridesMbps[peer.Name] = path.CapacityMbps
-			}
-		}
-		object.Ports = append(object.Ports, &vasterlinev1.Port{
-			Provider: port.Provider, Address: port.Advertise.String(), CapacityMbps: l.network.PortCapacityMbps,
-			PathCapacityMbps: defaultMbps, PathCapacityOverridesMbps: overridesMbps,
-		})
-	}
-	return object
-}
-
 // verifyPoPIDs checks the assumption under which the emulator reads route headers.
 func (l *Lab) verifyPoPIDs(ctx context.Context) error {
 	objects, err := l.api.List(ctx, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindPop})
@@ -210,7 +179,7 @@ func (l *Lab) joinNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	err := l.joinWithTokens(ctx, vasterlinev1.KindPop, l.pops, func(n *node, token string) error {
+	err := l.joinWithTokens(ctx, vasterlinev1.KindPop, l.members, func(n *node, token string) error {
 		return daemon.JoinPoP(ctx, token, n.getPath(configName), l.newPoPSettings(n))
 	})
 	if err != nil {
@@ -223,7 +192,7 @@ func (l *Lab) joinNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := startNodes(l.pops); err != nil {
+	if err := startNodes(l.members); err != nil {
 		return err
 	}
 	return l.waitForPoPs(ctx)

@@ -99,7 +99,7 @@ func TestStaleDiskIsRestoredInPlace(t *testing.T) {
 	n := &node{directory: t.TempDir()}
 	data := n.getPath(dataName)
 	require.NoError(t, os.CopyFS(data, fstest.MapFS{"log": {Data: []byte("old")}, "snapshots/1": {Data: []byte("first")}}))
-	require.NoError(t, (&Lab{pops: []*node{n}}).snapshotDisks())
+	require.NoError(t, (&Lab{members: []*node{n}}).snapshotDisks())
 	require.NoError(t, os.WriteFile(filepath.Join(data, "log"), []byte("much newer"), 0o600))
 	require.NoError(t, os.Rename(filepath.Join(data, "snapshots/1"), filepath.Join(data, "snapshots/2")))
 	require.NoError(t, os.Link(filepath.Join(data, "log"), n.getPath("link")))

@@ -19,15 +19,15 @@ const (
 	electionTimeout      = 5 * time.Second
 )
 
-// selectPoP resolves a PoP name, busiest_transit or busiest_home. The busiest PoP is a running one,
-// and the number of sites breaks a tie.
-func (l *Lab) selectPoP(ctx context.Context, name string) (*node, error) {
-	if index := l.network.FindPoP(name); index >= 0 {
+// selectPoP resolves a PoP name, busiest_transit or busiest_home. The busiest PoP is a running one
+// that has the event's member, and the number of sites breaks a tie.
+func (l *Lab) selectPoP(ctx context.Context, event *scenario.Event) (*popGroup, error) {
+	if index := l.network.FindPoP(event.PoP); index >= 0 {
 		return l.pops[index], nil
 	}
 	state := l.getSiteState()
 	packetCounts, siteCounts := l.countHomePackets(state), make([]int, len(l.pops))
-	if name == scenario.PoPBusiestTransit {
+	if event.PoP == scenario.PoPBusiestTransit {
 		var err error
 		if packetCounts, err = worker.Query[[]int](ctx, l.emulator.worker, "CountRecentTransit", struct{}{}); err != nil {
 			return nil, err
@@ -36,12 +36,14 @@ func (l *Lab) selectPoP(ctx context.Context, name string) (*node, error) {
 	for _, config := range state.sites {
 		siteCounts[config.pops[0]]++
 	}
-	for index, n := range l.pops {
-		if !n.isRunning() {
+	for index, pop := range l.pops {
+		if event.Member != nil && *event.Member >= len(pop.members) {
+			packetCounts[index] = -2
+		} else if !pop.isRunning() {
 			packetCounts[index] = -1
 		}
 	}
-	return slices.MaxFunc(l.pops, func(a, b *node) int {
+	return slices.MaxFunc(l.pops, func(a, b *popGroup) int {
 		return cmp.Or(packetCounts[a.index]-packetCounts[b.index], siteCounts[a.index]-siteCounts[b.index])
 	}), nil
 }

@@ -30,6 +30,7 @@ type Host struct {
 	firstProbe       int
 	isProbeDelivered []atomic.Bool
 	sites            map[int]*site
+	uplinks          []edge.Uplink
 	multiplexer      *multiplexer
 	recorder         atomic.Pointer[evidence.TrafficRecorder]
 	codecs           sync.Pool
@@ -45,9 +46,9 @@ type site struct {
 // Config assigns sites to a Host.
 type Config struct {
 	// Flows and Probes are those of the whole lab, because any packet may be misdelivered here.
-	Flows, Probes []plan.Flow
-	Addresses     underlay.AddressPlan
-	HostIndex     int
+	Flows, Probes          []plan.Flow
+	Addresses              underlay.AddressPlan
+	HostIndex, UplinkCount int
 }
 
 // Configure creates the sites, without edges.
@@ -56,6 +57,9 @@ func (h *Host) Configure(config Config, _ *struct{}) (err error) {
 	h.flows = append(h.flows, config.Probes...)
 	h.isProbeDelivered = make([]atomic.Bool, len(config.Probes))
 	h.codecs.New = func() any { return new(packetCodec) }
+	for uplink := range config.UplinkCount {
+		h.uplinks = append(h.uplinks, edge.Uplink{Name: fmt.Sprint("uplink-", uplink)})
+	}
 	h.sites = map[int]*site{}
 	for index := config.HostIndex; index < config.Addresses.HostedSiteCount; index += config.Addresses.HostCount {
 		h.sites[index] = &site{stopEdge: func() {}}
@@ -99,8 +103,10 @@ func (h *Host) startEdge(index int, assignment *vasterlinev1.Assignment) error {
 	site, logger := h.sites[index], slog.With("site_id", assignment.GetSiteId())
 	queue := tun.NewMemoryQueue(func(packet []byte) { h.receivePacket(index, packet) })
 	node, err := edge.New(edge.Options{
-		PrivateKey: site.privateKey, Assignment: assignment, Queues: []tun.Queue{queue}, Logger: logger,
-		Listen: func(udpio.Options) ([]udpio.Conn, error) { return []udpio.Conn{h.multiplexer.openConn(index)}, nil },
+		PrivateKey: site.privateKey, Assignment: assignment, Queues: []tun.Queue{queue}, Uplinks: h.uplinks, Logger: logger,
+		Listen: func(options udpio.Options) ([]udpio.Conn, error) {
+			return []udpio.Conn{h.multiplexer.openConn(index, len(options.Addresses))}, nil
+		},
 	})
 	if err != nil {
 		return err

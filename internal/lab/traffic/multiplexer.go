@@ -87,18 +87,18 @@ func (m *multiplexer) flushBundles(done <-chan struct{}) {
 }
 
 // openConn replaces the connection of site.
-func (m *multiplexer) openConn(site int) *siteConn {
-	conn := &siteConn{multiplexer: m, site: site}
+func (m *multiplexer) openConn(site, uplinkCount int) *siteConn {
+	conn := &siteConn{multiplexer: m, site: site, uplinkCount: uplinkCount}
 	conn.readable.L, conn.timer = &conn.mutex, time.AfterFunc(evidence.Forever, conn.Wake)
 	m.conns[site].Store(conn)
 	return conn
 }
 
-// siteConn is the udpio.Conn of one edge.
+// siteConn is the udpio.Conn of one edge. The index of an address is that of an uplink.
 type siteConn struct {
-	multiplexer   *multiplexer
-	site          int
-	overflowCount atomic.Uint64
+	multiplexer       *multiplexer
+	site, uplinkCount int
+	overflowCount     atomic.Uint64
 
 	mutex             sync.Mutex
 	readable          sync.Cond
@@ -124,7 +124,8 @@ func (c *siteConn) enqueueFrame(frame underlay.Frame, arrivalTime time.Duration)
 	}
 	batch.storage = append(batch.storage, frame.Payload...)
 	batch.messages = append(batch.messages, udpio.Message{
-		Data: slices.Clip(batch.storage[start:]), SegmentSize: max(len(frame.Payload), 1), Remote: frame.Remote, Age: arrivalTime,
+		Data: slices.Clip(batch.storage[start:]), SegmentSize: max(len(frame.Payload), 1),
+		Remote: frame.Remote, AddressIndex: frame.Uplink, Age: arrivalTime,
 	})
 	c.isWoken = true
 	c.readable.Signal()
@@ -163,7 +164,7 @@ func (c *siteConn) Send(messages []udpio.Message) (failedCount int) {
 			continue
 		}
 		for payload := range slices.Chunk(message.Data, message.SegmentSize) {
-			m.writer.AddFrame(underlay.Frame{Site: c.site, Remote: message.Remote, Payload: payload})
+			m.writer.AddFrame(underlay.Frame{Site: c.site, Uplink: message.AddressIndex, Remote: message.Remote, Payload: payload})
 		}
 	}
 	m.writerMutex.Unlock()
@@ -186,7 +187,7 @@ func (c *siteConn) OverflowCount() uint64 {
 }
 
 func (c *siteConn) LocalAddresses() []netip.AddrPort {
-	return []netip.AddrPort{c.multiplexer.addresses.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: c.site}, 0)}
+	return c.multiplexer.addresses.ListUplinkAddresses(c.site, c.uplinkCount)
 }
 
 func (c *siteConn) Close() error {

@@ -66,7 +66,7 @@ func TestHostedSitesKeepTheirOwnAddresses(t *testing.T) {
 	rebind, err := scenario.ParseEvent("{action: set_access, pop: iad, rebind: true}")
 	require.NoError(t, err)
 	for _, index := range []int{1, 3} {
-		site := host.openConn(index)
+		site := host.openConn(index, 1)
 		original := exchangeTrain(t, site, pop, popAddress, twoBundlesSize)
 		assert.Equal(t, addresses.GetAdvertisedAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, provider), original)
 		assert.Equal(t, popAddress, exchangeTrain(t, pop, site, original, twoBundlesSize))
@@ -88,7 +88,7 @@ func TestHostedSitesKeepTheirOwnAddresses(t *testing.T) {
 	}
 	host.writer.Flush()
 	host.writerMutex.Unlock()
-	exchangeTrain(t, host.openConn(1), pop, popAddress, 100)
+	exchangeTrain(t, host.openConn(1, 1), pop, popAddress, 100)
 	assert.EqualValues(t, 7, relay.CollectHealth().SocketDrops)
 }
 
@@ -96,7 +96,7 @@ func TestReceiveReturnsOnTimeoutWakeAndClose(t *testing.T) {
 	host, err := newMultiplexer(underlay.AddressPlan{HostedSiteCount: 1}, 0)
 	require.NoError(t, err)
 	defer host.socket.Close()
-	conn := host.openConn(0)
+	conn := host.openConn(0, 1)
 	time.AfterFunc(time.Millisecond, conn.Wake)
 	for _, timeout := range []time.Duration{time.Hour, time.Millisecond, 2 * time.Millisecond, 0} {
 		messages, err := conn.Receive(timeout)

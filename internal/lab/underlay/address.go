@@ -9,13 +9,19 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"vasterline.dev/vasterline/internal/lab/scenario"
 )
 
 // An address is 127 (8 bits), the endpoint kind (4), the provider (3) and the endpoint index (17).
+// A site adds its uplink to the kind. The other kinds have the member in the upper bits of the index.
 const (
 	providerBits = 3
 	// AddressIndexBits is the width of the endpoint index.
 	AddressIndexBits = 17
+	// AddressMemberMask selects the bits of the member.
+	AddressMemberMask = (scenario.MaxMembers - 1) << memberShift
+	memberShift       = 12
 )
 
 // A lab's block of ports is the nodes' listen ports, the advertised ports and a lock. The blocks lie
@@ -85,13 +91,21 @@ func lockBlock(firstPort int) (io.Closer, error) {
 	return lock, nil
 }
 
-// GetListenAddress returns the address that an endpoint binds and sends from. A site has the same
+// GetListenAddress returns the address that an endpoint binds and sends from. An uplink has the same
 // one for all providers.
 func (p AddressPlan) GetListenAddress(endpoint Endpoint, provider int) netip.AddrPort {
 	if endpoint.Kind == KindSite {
 		provider = 0
 	}
 	return netip.AddrPortFrom(encodeAddress(endpoint, provider), p.ListenPort+uint16(endpoint.Index%listenPortCount))
+}
+
+// ListUplinkAddresses returns the listen address of each uplink of a site.
+func (p AddressPlan) ListUplinkAddresses(site, uplinkCount int) (addresses []netip.AddrPort) {
+	for uplink := range uplinkCount {
+		addresses = append(addresses, p.GetListenAddress(Endpoint{Kind: KindSite, Index: site, Uplink: uplink}, 0))
+	}
+	return addresses
 }
 
 // GetAdvertisedAddress returns the address, owned by the emulator, at which the other endpoints
@@ -107,14 +121,18 @@ func (p AddressPlan) GetAdvertisedPort(portIndex int) uint16 {
 }
 
 func encodeAddress(endpoint Endpoint, provider int) netip.Addr {
-	bits := (int(endpoint.Kind)<<providerBits|provider)<<AddressIndexBits | endpoint.Index
+	bits := ((int(endpoint.Kind)+endpoint.Uplink)<<providerBits|provider)<<AddressIndexBits | endpoint.Member<<memberShift | endpoint.Index
 	return netip.AddrFrom4([4]byte{127, byte(bits >> 16), byte(bits >> 8), byte(bits)})
 }
 
 // ParseAddress returns the endpoint and provider of a listen or advertised IP address.
 func (n *Network) ParseAddress(address [4]byte) (endpoint Endpoint, provider int, ok bool) {
 	bits := int(binary.BigEndian.Uint32(address[:]) & (1<<24 - 1))
-	endpoint = Endpoint{Kind(bits >> (AddressIndexBits + providerBits)), bits & (1<<AddressIndexBits - 1)}
+	kind, index := Kind(bits>>(AddressIndexBits+providerBits)), bits&(1<<AddressIndexBits-1)
+	endpoint = Endpoint{Kind: kind, Index: index &^ AddressMemberMask, Member: index & AddressMemberMask >> memberShift}
+	if kind >= KindSite {
+		endpoint = Endpoint{Kind: KindSite, Index: index, Uplink: int(kind - KindSite)}
+	}
 	provider = bits >> AddressIndexBits & (1<<providerBits - 1)
 	return endpoint, provider, address[0] == 127 && n.hasEndpoint(endpoint) && provider < len(n.Providers)
 }

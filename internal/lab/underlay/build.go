@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"vasterline.dev/vasterline/internal/lab/scenario"
@@ -26,12 +28,15 @@ func Build(s *scenario.Scenario) (*Network, error) {
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	network := &Network{Seed: s.Seed, PortCapacityMbps: s.Underlay.PortCapacityMbps}
+	network := &Network{Seed: s.Seed, PortCapacityMbps: s.Underlay.PortCapacityMbps, UplinkCount: s.Sites.Uplinks}
 	addPaths := network.addWorldPaths
 	if s.Underlay.PathsFile != "" {
 		addPaths = network.addFilePaths
 	}
 	if err := addPaths(s); err != nil {
+		return nil, err
+	}
+	if err := network.setMemberCounts(s); err != nil {
 		return nil, err
 	}
 	defaultSiteCount := max(defaultSitesPerPoP*len(network.PoPs), len(network.PoPs)+2*s.Sites.Tenants)
@@ -45,6 +50,23 @@ func Build(s *scenario.Scenario) (*Network, error) {
 	return network, nil
 }
 
+func (n *Network) setMemberCounts(s *scenario.Scenario) error {
+	counts := map[string]int{}
+	for _, key := range slices.Sorted(maps.Keys(s.Underlay.Members)) {
+		name, keyPath := strings.ToLower(key), "underlay.members."+key
+		if err := n.checkPoPs(s.Errorf, keyPath, []string{name}, scenario.DefaultMembersKey); err != nil {
+			return err
+		} else if counts[name] > 0 {
+			return s.Errorf(keyPath, "%q is listed twice", name)
+		}
+		counts[name] = s.Underlay.Members[key]
+	}
+	for index, pop := range n.PoPs {
+		n.PoPs[index].MemberCount = cmp.Or(counts[pop.Name], counts[scenario.DefaultMembersKey], 1)
+	}
+	return nil
+}
+
 func (n *Network) allocatePaths() {
 	n.Paths = slices.Repeat([]Conditions{{Down: true}}, len(n.PoPs)*len(n.PoPs)*len(n.Providers))
 }
@@ -55,7 +77,7 @@ func (n *Network) addWorldPaths(s *scenario.Scenario) error {
 		return s.Errorf("underlay.pops", "%d exceeds the %d PoPs of the built-in world", s.Underlay.PoPs, len(cities))
 	}
 	for _, city := range cities[:s.Underlay.PoPs] {
-		n.PoPs = append(n.PoPs, PoP{city.Code, city.Latitude, city.Longitude})
+		n.PoPs = append(n.PoPs, PoP{Name: city.Code, Latitude: city.Latitude, Longitude: city.Longitude})
 	}
 	n.Providers = world.ListProviders()
 	n.allocatePaths()
@@ -85,7 +107,7 @@ func (n *Network) addFilePaths(s *scenario.Scenario) error {
 	}
 	for _, name := range table.PoPs {
 		city, _ := world.FindCity(name)
-		n.PoPs = append(n.PoPs, PoP{name, city.Latitude, city.Longitude})
+		n.PoPs = append(n.PoPs, PoP{Name: name, Latitude: city.Latitude, Longitude: city.Longitude})
 	}
 	n.Providers = table.Providers
 	n.allocatePaths()

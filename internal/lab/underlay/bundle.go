@@ -8,7 +8,7 @@ import (
 
 // A bundle is one UDP datagram between the emulator and a site host that carries many datagrams of
 // the host's sites, so that they share the kernel's cost. It is the sequence number of its first
-// frame (4 bytes), then frames: site index (4), remote IP address (4), port (2), size (2), payload.
+// frame (4 bytes), then frames: uplink (1), site index (3), remote IP address (4), port (2), size (2), payload.
 const (
 	bundleHeaderSize = 4
 	frameHeaderSize  = 12
@@ -17,7 +17,7 @@ const (
 
 // Frame is a datagram from or to a hosted site.
 type Frame struct {
-	Site int
+	Site, Uplink int
 	// Remote is the advertised IPv4 address of the other end.
 	Remote  netip.AddrPort
 	Payload []byte
@@ -41,7 +41,7 @@ func (w *BundleWriter) AddFrame(frame Frame) {
 		w.buffer = binary.BigEndian.AppendUint32(w.buffer, w.firstSequence)
 	}
 	address := frame.Remote.Addr().As4()
-	w.buffer = append(binary.BigEndian.AppendUint32(w.buffer, uint32(frame.Site)), address[:]...)
+	w.buffer = append(binary.BigEndian.AppendUint32(w.buffer, uint32(frame.Uplink<<24|frame.Site)), address[:]...)
 	w.buffer = binary.BigEndian.AppendUint16(w.buffer, frame.Remote.Port())
 	w.buffer = append(binary.BigEndian.AppendUint16(w.buffer, uint16(len(frame.Payload))), frame.Payload...)
 }
@@ -63,7 +63,8 @@ func ParseBundle(bundle []byte) iter.Seq2[uint32, Frame] {
 		for sequence, rest := binary.BigEndian.Uint32(bundle), bundle[bundleHeaderSize:]; len(rest) >= frameHeaderSize; sequence++ {
 			end := frameHeaderSize + int(binary.BigEndian.Uint16(rest[10:]))
 			remote := netip.AddrPortFrom(netip.AddrFrom4([4]byte(rest[4:])), binary.BigEndian.Uint16(rest[8:]))
-			if end > len(rest) || !yield(sequence, Frame{int(binary.BigEndian.Uint32(rest)), remote, rest[frameHeaderSize:end]}) {
+			site := int(binary.BigEndian.Uint32(rest) & (1<<24 - 1))
+			if end > len(rest) || !yield(sequence, Frame{site, int(rest[0]), remote, rest[frameHeaderSize:end]}) {
 				return
 			}
 			rest = rest[end:]

@@ -38,7 +38,7 @@ func (n *Network) checkScenario(s *scenario.Scenario, siteCount int) error {
 	return nil
 }
 
-// CheckEvent returns an error if the event names a PoP, provider or cable that the network lacks.
+// CheckEvent returns an error if the event names a PoP, member, uplink, provider or cable that the network lacks.
 func (n *Network) CheckEvent(event scenario.Event) error {
 	return n.checkEvent(scenario.FormatError, event)
 }
@@ -47,6 +47,9 @@ func (n *Network) checkEvent(errorf scenario.ErrorFunc, event scenario.Event) er
 	if event.Cable != "" && len(n.Cables) == 0 {
 		return errorf("cable", "cable %q needs the built-in world: a paths file has no cables", event.Cable)
 	}
+	if event.Uplink >= n.UplinkCount {
+		return errorf("uplink", "no site has uplink %d: indexes start at 0, and sites.uplinks is %d", event.Uplink, n.UplinkCount)
+	}
 	return cmp.Or(
 		n.checkPoPs(errorf, "pop", []string{event.PoP}, "", scenario.PoPBusiestHome, scenario.PoPBusiestTransit),
 		n.checkPoPs(errorf, "pops", event.PoPs, scenario.AllPoPs),
@@ -54,7 +57,22 @@ func (n *Network) checkEvent(errorf scenario.ErrorFunc, event scenario.Event) er
 		n.checkPoPs(errorf, "to", event.To),
 		checkNames(errorf, "providers", "provider", event.Providers, n.Providers),
 		checkNames(errorf, "cable", "cable", []string{event.Cable}, slices.Sorted(maps.Keys(n.Cables)), ""),
+		n.checkMember(errorf, event),
 	)
+}
+
+// checkMember accepts, for a busiest PoP, a member that any PoP has.
+func (n *Network) checkMember(errorf scenario.ErrorFunc, event scenario.Event) error {
+	memberCount, named := 0, n.FindPoP(event.PoP)
+	for index, pop := range n.PoPs {
+		if named < 0 || index == named {
+			memberCount = max(memberCount, pop.MemberCount)
+		}
+	}
+	if event.Member != nil && *event.Member >= memberCount {
+		return errorf("member", "%s has no member %d: its highest index is %d (see underlay.members)", event.PoP, *event.Member, memberCount-1)
+	}
+	return nil
 }
 
 func (n *Network) checkPoPs(errorf scenario.ErrorFunc, key string, names []string, keywords ...string) error {

@@ -25,6 +25,8 @@ type Network struct {
 	Cables map[string][]PathID
 	// Sites starts with one site at each PoP, in the order of PoPs.
 	Sites []Site
+	// UplinkCount is the number of uplinks of each site.
+	UplinkCount int
 	// ControllerPoPs is the location of each controller replica.
 	ControllerPoPs []int
 	// BestDelays[source][destination] is the delay of the best direct path, or of the best sequence
@@ -37,6 +39,7 @@ type Network struct {
 type PoP struct {
 	Name                string
 	Latitude, Longitude float64
+	MemberCount         int
 }
 
 // Site is the location of a customer site. It does not change when the API moves the site.
@@ -78,6 +81,14 @@ func (n *Network) FindPoP(name string) int {
 	return slices.IndexFunc(n.PoPs, func(pop PoP) bool { return pop.Name == name })
 }
 
+// CountMembers returns the number of members of all PoPs.
+func (n *Network) CountMembers() (memberCount int) {
+	for _, pop := range n.PoPs {
+		memberCount += pop.MemberCount
+	}
+	return memberCount
+}
+
 // CountPaths returns the number of paths that exist.
 func (n *Network) CountPaths() (pathCount int) {
 	for index := range n.Paths {
@@ -86,54 +97,6 @@ func (n *Network) CountPaths() (pathCount int) {
 		}
 	}
 	return pathCount
-}
-
-// Kind is the role of an Endpoint.
-type Kind uint8
-
-// Endpoint kinds.
-const (
-	// KindPoP is the data plane of a PoP.
-	KindPoP Kind = iota + 1
-	// KindPoPControl is a PoP's client of the controllers.
-	KindPoPControl
-	KindController
-	KindSite
-	// KindSiteHost is a process with many sites. It exchanges bundles with the emulator and has no links.
-	KindSiteHost
-)
-
-// Endpoint is a sender and receiver of datagrams.
-type Endpoint struct {
-	Kind  Kind
-	Index int
-}
-
-func (n *Network) hasEndpoint(endpoint Endpoint) bool {
-	switch endpoint.Kind {
-	case KindPoP, KindPoPControl:
-		return endpoint.Index < len(n.PoPs)
-	case KindController:
-		return endpoint.Index < len(n.ControllerPoPs)
-	case KindSite:
-		return endpoint.Index < len(n.Sites)
-	}
-	return false
-}
-
-// controllerAccessDelay is the one-way delay between a controller and the PoP that hosts it.
-const controllerAccessDelay = 500 * time.Microsecond
-
-// locateEndpoint returns the PoP nearest to an endpoint and the delay between the two.
-func (n *Network) locateEndpoint(endpoint Endpoint) (pop int, accessDelay time.Duration) {
-	switch endpoint.Kind {
-	case KindController:
-		return n.ControllerPoPs[endpoint.Index], controllerAccessDelay
-	case KindSite:
-		return n.Sites[endpoint.Index].PrimaryPoP, n.Sites[endpoint.Index].AccessDelay
-	default:
-		return endpoint.Index, 0
-	}
 }
 
 func convertMilliseconds(milliseconds float64) time.Duration {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"vasterline.dev/vasterline/internal/lab/scenario"
-	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Fault is an active event, with the targets that depend on the running lab resolved.
@@ -13,7 +12,7 @@ type Fault struct {
 	// Event names a PoP, not busiest_transit or busiest_home. Actions on processes and on the
 	// configuration have no effect on the underlay.
 	Event scenario.Event
-	// Sites are the sites that set_access selects.
+	// Sites are the sites that set_access or set_uplink selects.
 	Sites []int
 	// Controllers are the replicas that partition selects.
 	Controllers []int
@@ -31,20 +30,18 @@ func (f *Fault) GobDecode(data []byte) error { return json.Unmarshal(data, f) }
 type State struct {
 	network *Network
 	faults  []compiledFault
-}
-
-// compiledFault holds a fault's selectors as membership tables, by index.
-type compiledFault struct {
-	scenario.Event
-	pop                                           int
-	providers, from, to, pops, sites, controllers []bool
+	// hasMemberFault is indexed by PoP.
+	hasMemberFault []bool
 }
 
 // NewState applies faults, oldest first, to a network. Their events must have passed CheckEvent.
 func NewState(network *Network, faults []Fault) *State {
-	state, popNames := &State{network: network}, network.listPoPNames()
+	state, popNames := &State{network: network, hasMemberFault: make([]bool, len(network.PoPs))}, network.listPoPNames()
 	for _, fault := range faults {
 		event := fault.Event
+		if event.Action == scenario.ActionSetMember {
+			state.hasMemberFault[network.FindPoP(event.PoP)] = true
+		}
 		state.faults = append(state.faults, compiledFault{
 			Event:       event,
 			pop:         network.FindPoP(event.PoP),
@@ -59,43 +56,11 @@ func NewState(network *Network, faults []Fault) *State {
 	return state
 }
 
-func matchNames(names, selected []string, matchesAll bool) []bool {
-	matches := make([]bool, len(names))
-	for index, name := range names {
-		matches[index] = matchesAll || slices.Contains(selected, name)
-	}
-	return matches
-}
-
-func matchIndexes(count int, selected []int) []bool {
-	matches := make([]bool, count)
-	for _, index := range selected {
-		matches[index] = true
-	}
-	return matches
-}
-
-// GetPath returns the conditions of a PoP-to-PoP path.
+// GetPath returns the conditions of a PoP-to-PoP path, without the faults of single members.
 func (s *State) GetPath(path PathID) Conditions {
-	base := s.network.Paths[path]
+	const noMember = -1
 	source, destination, provider := s.network.SplitPathID(path)
-	conditions, isCut := base, base.Down
-	for index := range s.faults {
-		switch fault := &s.faults[index]; fault.Action {
-		case scenario.ActionSetPaths:
-			isForward := fault.from[source] && fault.to[destination]
-			isReverse := fault.from[destination] && fault.to[source] && !fault.OneWay
-			if fault.providers[provider] && (isForward || isReverse) {
-				conditions.applyValues(&fault.LinkValues, &base)
-			}
-		case scenario.ActionCutCable:
-			_, crossesCable := slices.BinarySearch(s.network.Cables[fault.Cable], path)
-			isCut = isCut || crossesCable
-		}
-	}
-	// `down: false` neither creates a missing path nor repairs a cable.
-	conditions.Down = conditions.Down || isCut
-	return conditions
+	return s.GetLink(Endpoint{Kind: KindPoP, Index: source, Member: noMember}, Endpoint{Kind: KindPoP, Index: destination, Member: noMember}, provider)
 }
 
 // GetPortCapacity returns the capacity of a port in Mbit/s, in each direction.
@@ -109,29 +74,42 @@ func (s *State) GetPortCapacity(pop, provider int) float64 {
 	return capacityMbps
 }
 
-// GetLink returns the conditions from one endpoint to another: a path, an access link or a control link.
-func (s *State) GetLink(source, destination Endpoint, provider int) Conditions {
-	if source.Kind == KindPoP && destination.Kind == KindPoP {
-		return s.GetPath(s.network.GetPathID(source.Index, destination.Index, provider))
-	}
-	sourcePoP, sourceDelay := s.network.locateEndpoint(source)
-	destinationPoP, destinationDelay := s.network.locateEndpoint(destination)
-	pathDelay := s.network.BestDelays[sourcePoP][destinationPoP]
-	if pathDelay == Unreachable {
-		return Conditions{Down: true}
-	}
-	base := Conditions{Delay: sourceDelay + pathDelay + destinationDelay, MTU: wire.UnderlayMTU}
-	conditions, isPartitioned := base, false
+// GetUplinkCapacity returns the capacity of an uplink in Mbit/s, which all its links share. 0 is unlimited.
+func (s *State) GetUplinkCapacity(uplink Endpoint) (outboundMbps, inboundMbps float64) {
 	for index := range s.faults {
-		fault := &s.faults[index]
-		if fault.providers[provider] && (fault.isProviderWide() || fault.matchesAccess(source, destination)) {
+		if fault := &s.faults[index]; fault.CapacityMbps != nil && fault.matchesUplink(uplink) {
+			if inboundMbps = *fault.CapacityMbps; !fault.OneWay {
+				outboundMbps = inboundMbps
+			}
+		}
+	}
+	return outboundMbps, inboundMbps
+}
+
+// HasMemberFault reports whether the members of a PoP can differ in their links.
+func (s *State) HasMemberFault(pop int) bool { return s.hasMemberFault[pop] }
+
+// GetLink returns the conditions from one endpoint to another: a path, a PoP's LAN, an access link or
+// a control link.
+func (s *State) GetLink(source, destination Endpoint, provider int) Conditions {
+	base, isPath := s.network.getBaseLink(source, destination, provider), IsPath(source, destination)
+	conditions, isCut := base, base.Down
+	for index := range s.faults {
+		switch fault := &s.faults[index]; {
+		case fault.Action == scenario.ActionCutCable && isPath:
+			_, crossesCable := slices.BinarySearch(s.network.Cables[fault.Cable], s.network.GetPathID(source.Index, destination.Index, provider))
+			isCut = isCut || crossesCable
+		case fault.Action == scenario.ActionPartition:
+			isCut = isCut || fault.blocksSender(source, destination) || !fault.OneWay && fault.blocksSender(destination, source)
+		case fault.matchesLink(source, destination, provider):
 			conditions.applyValues(&fault.LinkValues, &base)
 		}
-		isPartitioned = isPartitioned || fault.blocksSender(source, destination) ||
-			!fault.OneWay && fault.blocksSender(destination, source)
 	}
-	conditions.Down = conditions.Down || isPartitioned
-	conditions.CapacityMbps = 0
+	// `down: false` does not create a missing path, repair a cable or end a partition.
+	conditions.Down = conditions.Down || isCut
+	if !isPath {
+		conditions.CapacityMbps = 0
+	}
 	return conditions
 }
 
@@ -143,28 +121,6 @@ func (s *State) CountRebinds(site, pop, provider int) (rebindCount int) {
 		}
 	}
 	return rebindCount
-}
-
-func (f *compiledFault) isProviderWide() bool {
-	return f.Action == scenario.ActionSetPaths && len(f.From) == 0 && len(f.To) == 0
-}
-
-func (f *compiledFault) matchesAccess(source, destination Endpoint) bool {
-	if source.Kind == KindSite && !f.OneWay {
-		source, destination = destination, source
-	}
-	return f.Action == scenario.ActionSetAccess && source == Endpoint{KindPoP, f.pop} &&
-		destination.Kind == KindSite && f.sites[destination.Index]
-}
-
-// blocksSender reports whether sender is inside a partition and receiver is outside.
-func (f *compiledFault) blocksSender(sender, receiver Endpoint) bool {
-	return f.Action == scenario.ActionPartition && f.isolatesEndpoint(sender) && !f.isolatesEndpoint(receiver)
-}
-
-func (f *compiledFault) isolatesEndpoint(endpoint Endpoint) bool {
-	return endpoint.Kind == KindController && f.controllers[endpoint.Index] ||
-		endpoint.Kind == KindPoPControl && f.pops[endpoint.Index]
 }
 
 // GetLossPercent returns the probability of losing the next datagram in a Gilbert model: a two-state

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,8 +85,8 @@ y,z,a,5
 		state.GetPath(network.GetPathID(0, 1, 0)))
 	assert.Equal(t, 70.0, state.GetPath(network.GetPathID(0, 1, 1)).CapacityMbps)
 	assert.True(t, state.GetPath(network.GetPathID(0, 2, 0)).Down)
-	assert.Equal(t, network.Sites[0].AccessDelay+13*time.Millisecond, state.GetLink(Endpoint{KindSite, 0}, Endpoint{KindPoP, 2}, 0).Delay)
-	assert.True(t, state.GetLink(Endpoint{KindPoP, 2}, Endpoint{KindSite, 0}, 0).Down)
+	assert.Equal(t, network.Sites[0].AccessDelay+13*time.Millisecond, state.GetLink(Endpoint{Kind: KindSite, Index: 0}, Endpoint{Kind: KindPoP, Index: 2}, 0).Delay)
+	assert.True(t, state.GetLink(Endpoint{Kind: KindPoP, Index: 2}, Endpoint{Kind: KindSite, Index: 0}, 0).Down)
 	assert.ErrorContains(t, network.CheckEvent(scenario.Event{Cable: "red-sea"}), "needs the built-in world")
 }
 
@@ -112,20 +113,20 @@ func TestBuildNamesLineAndCause(t *testing.T) {
 func TestFaultsSelectLinks(t *testing.T) {
 	network := buildNetwork(t, "underlay: {pops: 5}")
 	links := map[string][2]Endpoint{
-		"iad>lhr":      {{KindPoP, iad}, {KindPoP, lhr}},
-		"lhr>iad":      {{KindPoP, lhr}, {KindPoP, iad}},
-		"iad>sjc":      {{KindPoP, iad}, {KindPoP, sjc}},
-		"sin>sjc":      {{KindPoP, sin}, {KindPoP, sjc}},
-		"site0>iad":    {{KindSite, 0}, {KindPoP, iad}},
-		"iad>site0":    {{KindPoP, iad}, {KindSite, 0}},
-		"site0>lhr":    {{KindSite, 0}, {KindPoP, lhr}},
-		"site1>iad":    {{KindSite, 1}, {KindPoP, iad}},
-		"iad>replica0": {{KindPoPControl, iad}, {KindController, 0}},
-		"replica0>iad": {{KindController, 0}, {KindPoPControl, iad}},
-		"lhr>replica2": {{KindPoPControl, lhr}, {KindController, 2}},
-		"replica0>1":   {{KindController, 0}, {KindController, 1}},
-		"replica0>2":   {{KindController, 0}, {KindController, 2}},
-		"replica2>0":   {{KindController, 2}, {KindController, 0}},
+		"iad>lhr":      {{Kind: KindPoP, Index: iad}, {Kind: KindPoP, Index: lhr}},
+		"lhr>iad":      {{Kind: KindPoP, Index: lhr}, {Kind: KindPoP, Index: iad}},
+		"iad>sjc":      {{Kind: KindPoP, Index: iad}, {Kind: KindPoP, Index: sjc}},
+		"sin>sjc":      {{Kind: KindPoP, Index: sin}, {Kind: KindPoP, Index: sjc}},
+		"site0>iad":    {{Kind: KindSite, Index: 0}, {Kind: KindPoP, Index: iad}},
+		"iad>site0":    {{Kind: KindPoP, Index: iad}, {Kind: KindSite, Index: 0}},
+		"site0>lhr":    {{Kind: KindSite, Index: 0}, {Kind: KindPoP, Index: lhr}},
+		"site1>iad":    {{Kind: KindSite, Index: 1}, {Kind: KindPoP, Index: iad}},
+		"iad>replica0": {{Kind: KindPoPControl, Index: iad}, {Kind: KindController, Index: 0}},
+		"replica0>iad": {{Kind: KindController, Index: 0}, {Kind: KindPoPControl, Index: iad}},
+		"lhr>replica2": {{Kind: KindPoPControl, Index: lhr}, {Kind: KindController, Index: 2}},
+		"replica0>1":   {{Kind: KindController, Index: 0}, {Kind: KindController, Index: 1}},
+		"replica0>2":   {{Kind: KindController, Index: 0}, {Kind: KindController, Index: 2}},
+		"replica2>0":   {{Kind: KindController, Index: 2}, {Kind: KindController, Index: 0}},
 	}
 	listDownLinks := func(event string) (names []string) {
 		state := applyEvents(t, network, "{action: "+event+"}")
@@ -175,8 +176,8 @@ func TestLastFaultWinsPerValue(t *testing.T) {
 
 func TestAddressesAreDistinctAcrossLabs(t *testing.T) {
 	network := &Network{
-		PoPs: make([]PoP, scenario.MaxPoPs), Providers: make([]string, 8),
-		Sites: make([]Site, scenario.MaxSites), ControllerPoPs: make([]int, 1),
+		PoPs: slices.Repeat([]PoP{{MemberCount: scenario.MaxMembers}}, scenario.MaxPoPs), Providers: make([]string, 8),
+		Sites: make([]Site, scenario.MaxSites), ControllerPoPs: make([]int, 1), UplinkCount: scenario.MaxUplinks,
 	}
 	isUsed := map[netip.AddrPort]bool{}
 	for range 20 {
@@ -184,7 +185,9 @@ func TestAddressesAreDistinctAcrossLabs(t *testing.T) {
 		require.NoError(t, err)
 		defer reservation.Close()
 		for _, endpoint := range []Endpoint{
-			{KindPoP, 0}, {KindPoP, scenario.MaxPoPs - 1}, {KindPoPControl, 0}, {KindController, 0}, {KindSite, scenario.MaxSites - 1},
+			{Kind: KindPoP, Index: 0}, {Kind: KindPoP, Index: scenario.MaxPoPs - 1}, {Kind: KindPoPControl, Index: 0}, {Kind: KindController, Index: 0},
+			{Kind: KindPoP, Index: scenario.MaxPoPs - 1, Member: scenario.MaxMembers - 1}, {Kind: KindPoPControl, Member: 1},
+			{Kind: KindSite, Index: scenario.MaxSites - 1}, {Kind: KindSite, Index: scenario.MaxSites - 1, Uplink: scenario.MaxUplinks - 1},
 		} {
 			for provider := range network.Providers {
 				advertised := plan.GetAdvertisedAddress(endpoint, provider)
