@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/flynn/noise"
+	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/ratelimiter"
 
@@ -51,6 +52,10 @@ type Server struct {
 	initiations chan datagram
 	// tunnelsByIndex maps each session index that a tunnel has chosen to that *Tunnel.
 	tunnelsByIndex sync.Map
+
+	cookielessLimiter  *rate.Limiter
+	sourceLimiter      ratelimiter.Ratelimiter
+	startSourceLimiter sync.Once
 }
 
 type datagram struct {
@@ -61,6 +66,7 @@ type datagram struct {
 // NewServer returns a server without tunnels.
 func NewServer(host Host, privateKey *ecdh.PrivateKey, drops *drop.Counters) *Server {
 	s := &Server{host: host, privateKey: privateKey, drops: drops, initiations: make(chan datagram, initiationQueueSize)}
+	s.cookielessLimiter = rate.NewLimiter(cookielessPerSecond, cookielessBurst)
 	s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
 	return s
 }
@@ -73,10 +79,7 @@ func (s *Server) HandleDatagram(data []byte, source mesh.Address) drop.Reason {
 	indexOffset := firstIndexOffset
 	switch binary.LittleEndian.Uint32(data) {
 	case device.MessageInitiationType:
-		if len(data) != device.MessageInitiationSize || !s.macChecker.CheckMAC1(data) {
-			return drop.Forged
-		}
-		return enqueueValue(s.initiations, datagram{bytes.Clone(data), source}, drop.HandshakeOverload)
+		return s.admitInitiation(data, source)
 	case device.MessageResponseType:
 		indexOffset = secondIndexOffset
 	case device.MessageCookieReplyType, device.MessageTransportType:
@@ -101,17 +104,11 @@ func enqueueValue[T any](queue chan<- T, value T, overflowReason drop.Reason) dr
 
 // Run dispatches initiations until ctx ends, so that unknown keys take at most one core.
 func (s *Server) Run(ctx context.Context) {
-	var limiter ratelimiter.Ratelimiter
-	startLimiter := sync.OnceFunc(limiter.Init)
-	defer limiter.Close()
+	defer s.sourceLimiter.Close()
 	for {
 		select {
 		case initiation := <-s.initiations:
-			reason := drop.HandshakeOverload
-			if startLimiter(); limiter.Allow(initiation.source.Remote.Addr()) {
-				reason = s.dispatchInitiation(initiation)
-			}
-			s.drops.Add(reason, 1)
+			s.drops.Add(s.dispatchInitiation(initiation), 1)
 		case <-ctx.Done():
 			return
 		}
