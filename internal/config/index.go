@@ -23,6 +23,9 @@ type index struct {
 	// prefixes is ordered by tenant, address family, address and length, so the prefixes inside a
 	// prefix directly follow it.
 	prefixes btree.Map[string, sitePrefix]
+	// totalBytes and bytesByOwner are the encoded size of the objects.
+	totalBytes   int
+	bytesByOwner btree.Map[string, int]
 }
 
 type sitePrefix struct {
@@ -47,6 +50,7 @@ func (p sitePrefix) buildKey() string {
 // replaceObject deletes only the entries that after lacks, because a deletion copies the most tree
 // nodes. Either object may be nil.
 func (x *index) replaceObject(key objectKey, before, after *vasterlinev1.Object) {
+	x.countBytes(before, after)
 	if before == nil {
 		x.counts[key[0]]++
 	} else if after == nil {

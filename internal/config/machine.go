@@ -189,5 +189,8 @@ func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	if err != nil {
 		return err
 	}
-	return t.finalizeState()
+	if err = t.finalizeState(); err != nil || t.base.getRulesVersion() < 2 {
+		return err
+	}
+	return t.limitStateSize()
 }

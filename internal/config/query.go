@@ -5,12 +5,15 @@ import (
 	"iter"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 const (
 	defaultPageSize = 1_000
 	maxPageSize     = 20_000
+	maxPageBytes    = 4 << 20
 )
 
 // GetObject returns an object. One that reader may not see does not exist.
@@ -50,16 +53,17 @@ func (s *State) ListObjects(reader *vasterlinev1.Token, request *vasterlinev1.Li
 	}
 	pageSize := int(min(cmp.Or(request.PageSize, defaultPageSize), maxPageSize))
 	page := &vasterlinev1.ListResponse{Generation: s.generation, Revision: s.revision}
+	pageBytes := 0
 	for object := range objects {
 		if !isVisible(reader, object) {
 			continue
 		}
-		if len(page.Objects) == pageSize {
+		if len(page.Objects) == pageSize || pageBytes >= maxPageBytes {
 			kind, name := object.GetKindAndName()
 			page.NextPageToken = kind + "/" + name
 			break
 		}
-		page.Objects = append(page.Objects, object)
+		page.Objects, pageBytes = append(page.Objects, object), pageBytes+proto.Size(object)
 	}
 	return page, nil
 }

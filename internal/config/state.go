@@ -56,6 +56,7 @@ func (s *State) clone() *State {
 	next.tokens = *next.tokens.Copy()
 	next.index.users = *next.index.users.Copy()
 	next.index.prefixes = *next.index.prefixes.Copy()
+	next.index.bytesByOwner = *next.index.bytesByOwner.Copy()
 	return &next
 }
 

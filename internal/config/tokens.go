@@ -79,6 +79,9 @@ func (t *transaction) createTokens(request *vasterlinev1.CreateTokensRequest) *E
 			return err.withObject(vasterlinev1.KindToken, token.Name)
 		}
 	}
+	if t.next.tokens.Len() > maxTokens && t.base.getRulesVersion() >= 2 {
+		t.pruneExpiredTokens()
+	}
 	if t.next.tokens.Len() > maxTokens {
 		return newCountError(vasterlinev1.KindToken, maxTokens)
 	}
@@ -143,10 +146,8 @@ func (t *transaction) deleteToken(name string) *Error {
 		return newNotFoundError(vasterlinev1.KindToken, name)
 	}
 	t.recordAction(actionDelete, vasterlinev1.KindToken, name, token.Tenant)
-	for other := range scanPrefix(&t.next.tokens, "", "") {
-		if other.Role == vasterlinev1.Token_ADMIN && other.ExpireTime == nil {
-			return nil
-		}
+	if t.next.FindPermanentAdminToken() != nil {
+		return nil
 	}
 	return newError(connect.CodeFailedPrecondition, "token %q is the last admin token that never expires; create another first", name)
 }
