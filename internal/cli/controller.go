@@ -18,6 +18,7 @@ func newControllerCommand() *cobra.Command {
 	return newCommandGroup("controller", "Create, join and run controller replicas",
 		newControllerInitCommand(),
 		newControllerJoinCommand(),
+		newControllerLoginCommand(),
 		newRunCommand("controller", &nodeconfig.Controller{}, daemon.RunController),
 	)
 }

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	maxHeaderBytes    = 16 << 10
+	stallTimeout   = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
 )
 
 // serveAPI serves the API and the dashboard over TLS, and the requests that other replicas forward to the leader.
@@ -32,6 +32,7 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 		Store:          r.store,
 		Machine:        r.machine,
 		Authority:      r.options.Credentials.Authority(),
+		RootSigner:     apiserver.NewRootSigner(r.options.Credentials),
 		NetworkHandler: networkHandler,
 		ListSoftware:   r.listSoftware,
 		DialLeader: func(ctx context.Context, leader store.Member) (net.Conn, error) {
@@ -55,8 +56,8 @@ func (r *Replica) serveHTTP(ctx context.Context, listener net.Listener, handler 
 	server := &http.Server{
 		Handler:           handler,
 		Protocols:         &http.Protocols{},
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: idleTimeout},
-		ReadHeaderTimeout: readHeaderTimeout,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: idleTimeout, WriteByteTimeout: stallTimeout},
+		ReadHeaderTimeout: stallTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(r.options.Logger.Handler(), slog.LevelDebug),

@@ -15,10 +15,16 @@ import (
 const watchBarrierInterval = 2 * time.Second
 
 func (s *server) Apply(ctx context.Context, request *connect.Request[vasterlinev1.ApplyRequest]) (*connect.Response[vasterlinev1.ApplyResponse], error) {
+	if err := config.RejectAmbiguousRules(request.Msg.Operations); err != nil {
+		return nil, err
+	}
 	command := &statev1.Command{RequestId: request.Msg.RequestId, Request: &statev1.Command_Apply{Apply: request.Msg}}
 	if !request.Msg.DryRun {
 		result, err := s.proposeCommand(ctx, writerRoles, command)
 		return connect.NewResponse(result.GetSummary()), err
+	}
+	if err := admitLargeResponse(ctx); err != nil {
+		return nil, err
 	}
 	state, _, err := s.readState(ctx, writerRoles)
 	if err != nil {
@@ -65,9 +71,20 @@ func (s *server) GetAssignments(ctx context.Context, request *connect.Request[va
 func (s *server) Watch(ctx context.Context, request *connect.Request[vasterlinev1.WatchRequest], stream *connect.ServerStream[vasterlinev1.ConfigUpdate]) error {
 	generation, revision := request.Msg.Generation, request.Msg.Revision
 	barrierTicks := time.Tick(watchBarrierInterval)
-	for read := s.readState; ; {
+	ticket := getTicket(ctx)
+	ticket.ReleaseSlots()
+	for needsBarrier := true; ; {
+		if needsBarrier {
+			if err := s.Store.Barrier(ctx); err != nil {
+				return convertError(err)
+			}
+		}
+		// The state is read after the wait, so a waiting watcher holds none and gets merged changes.
+		if err := ticket.AcquireSlots(ctx, 1); err != nil {
+			return err
+		}
 		changed := s.Machine.Changed()
-		state, token, err := read(ctx, readerRoles)
+		state, token, err := s.authorizeLocally(ctx, readerRoles)
 		if err != nil {
 			return convertError(err)
 		}
@@ -79,11 +96,12 @@ func (s *server) Watch(ctx context.Context, request *connect.Request[vasterlinev
 				}
 			}
 		}
+		ticket.ReleaseSlots()
 		select {
 		case <-changed:
-			read = s.authorizeLocally
+			needsBarrier = false
 		case <-barrierTicks:
-			read = s.readState
+			needsBarrier = true
 		case <-ctx.Done():
 			return ctx.Err()
 		}

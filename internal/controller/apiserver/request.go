@@ -2,8 +2,8 @@ package apiserver
 
 import (
 	"context"
-	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +21,7 @@ var (
 	writerRoles   = roleSet{vasterlinev1.Token_ADMIN, vasterlinev1.Token_TENANT}
 	operatorRoles = roleSet{vasterlinev1.Token_ADMIN, vasterlinev1.Token_READ_ONLY}
 	readerRoles   = roleSet{vasterlinev1.Token_ADMIN, vasterlinev1.Token_READ_ONLY, vasterlinev1.Token_TENANT}
+	allRoles      = slices.Concat(readerRoles, joinRoles)
 	joinRoles     = roleSet{vasterlinev1.Token_JOIN}
 )
 
@@ -38,14 +39,25 @@ func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(call
 func (s *server) requireSignedToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		tokenID, err := s.signer.verifySecret(secret)
+		identified, err := s.identifyCaller(request, secret)
 		if err != nil {
-			writeError(writer, request, connect.NewError(connect.CodeUnauthenticated, err))
+			writeError(writer, request, err)
 			return
 		}
 		s.addEndpointsHeader(writer.Header())
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller{tokenID, request.RemoteAddr})))
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, identified)))
 	})
+}
+
+func (s *server) identifyCaller(request *http.Request, secret string) (caller, error) {
+	if proof, err := s.RootSigner.verifySecret(secret); err == nil {
+		return s.identifyRoot(request, proof)
+	}
+	tokenID, err := s.signer.verifySecret(secret)
+	if err != nil {
+		return caller{}, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	return caller{tokenID, request.RemoteAddr}, nil
 }
 
 func writeError(writer http.ResponseWriter, request *http.Request, err error) {
@@ -91,16 +103,12 @@ func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *sta
 		return nil, err
 	}
 	// The first attempt of a repeated request may have deleted its own token.
-	_, token, err := s.readLocalState(ctx, roles)
+	_, _, err = s.readLocalState(ctx, roles)
 	if result := s.Machine.FindResult(command); result != nil {
 		return config.UnpackResult(command, result)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if token.Role != vasterlinev1.Token_ADMIN && len(entry) > maxNonAdminRequestBytes {
-		return nil, connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("the request's %d bytes exceed the limit of %d for role %s", len(entry), maxNonAdminRequestBytes, token.Role))
 	}
 	if err := s.checkReplicaFeatures(ctx, command); err != nil {
 		return nil, err

@@ -19,18 +19,15 @@ import (
 	"vasterline.dev/vasterline/internal/pki"
 )
 
-const (
-	maxRequestBytes = 32 << 20
-	// maxNonAdminRequestBytes keeps a tenant or a joining node from stalling replication.
-	maxNonAdminRequestBytes = 1 << 20
-	minCompressedBytes      = 16 << 10
-)
+const minCompressedBytes = 16 << 10
 
 // Options configures the API of one replica.
 type Options struct {
 	Store     *store.Store
 	Machine   *config.Machine
 	Authority *pki.Authority
+	// RootSigner is the result of NewRootSigner for this replica.
+	RootSigner *TokenSigner
 	// ListSoftware returns the last report of every replica and PoP.
 	ListSoftware func() []*vasterlinev1.NodeSoftware
 	// NetworkHandler serves NetworkService while this replica leads.
@@ -44,31 +41,43 @@ type Options struct {
 // server implements every service but NetworkService.
 type server struct {
 	Options
-	signer *TokenSigner
+	signer                  *TokenSigner
+	adminTier, nonAdminTier *tier
+	refusals                *prometheus.CounterVec
 }
 
 // NewHandler returns the handler of all services.
 func NewHandler(options Options) http.Handler {
-	s := &server{options, NewTokenSigner(options.Authority)}
-	common := connect.WithHandlerOptions(WithEncodings(), connect.WithInterceptors(newUnaryInterceptor(options.Registerer)))
-	batches := connect.WithReadMaxBytes(maxRequestBytes)
-	mux := http.NewServeMux()
-	mux.Handle(vasterlinev1connect.NewConfigServiceHandler(s, common, batches))
-	mux.Handle(vasterlinev1connect.NewAccessServiceHandler(s, common, batches))
-	mux.Handle(vasterlinev1connect.NewClusterServiceHandler(s, common))
-	mux.Handle(vasterlinev1connect.NewJoinServiceHandler(s, common))
-	mux.Handle("/"+vasterlinev1connect.NetworkServiceName+"/", s.newLeaderProxy())
-	return s.requireSignedToken(mux)
+	s := &server{Options: options, signer: NewTokenSigner(options.Authority)}
+	s.refusals = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "vasterline_api_admission_refusals_total",
+		Help: "API requests that were refused before decoding, by result code.",
+	}, []string{"code"})
+	s.refusals.WithLabelValues(connect.CodeUnavailable.String())
+	interceptors, leaderProxy := connect.WithInterceptors(newUnaryInterceptor(options.Registerer)), s.newLeaderProxy()
+	newServices := func(limits tierLimits) *tier {
+		mux, encodings := http.NewServeMux(), withEncodings(limits)
+		mux.Handle(vasterlinev1connect.NewConfigServiceHandler(s, encodings, interceptors))
+		mux.Handle(vasterlinev1connect.NewAccessServiceHandler(s, encodings, interceptors))
+		mux.Handle(vasterlinev1connect.NewClusterServiceHandler(s, encodings, interceptors))
+		mux.Handle(vasterlinev1connect.NewJoinServiceHandler(s, encodings, interceptors))
+		mux.Handle("/"+vasterlinev1connect.NetworkServiceName+"/", leaderProxy)
+		return newTier(limits, mux)
+	}
+	s.adminTier, s.nonAdminTier = newServices(adminLimits), newServices(nonAdminLimits)
+	return s.requireSignedToken(http.HandlerFunc(s.admitRequest))
 }
 
-// WithEncodings returns the codecs and size limits that all services share.
-func WithEncodings() connect.HandlerOption {
+// WithEncodings returns the codecs and size limits of Options.NetworkHandler.
+func WithEncodings() connect.HandlerOption { return withEncodings(nonAdminLimits) }
+
+func withEncodings(limits tierLimits) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxNonAdminRequestBytes),
+		connect.WithReadMaxBytes(limits.maxRequestBytes),
 		connect.WithCompressMinBytes(minCompressedBytes),
-		connect.WithCodec(strictBinaryCodec{}),
-		connect.WithCodec(strictJSONCodec("json")),
-		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
+		connect.WithCodec(strictBinaryCodec{limits.maxMessageCount}),
+		connect.WithCodec(strictJSONCodec{"json", limits.maxMessageCount}),
+		connect.WithCodec(strictJSONCodec{"json; charset=utf-8", limits.maxMessageCount}),
 	)
 }
 
