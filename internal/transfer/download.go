@@ -7,6 +7,9 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// minRequestCost, in chunks, bounds the rate of requests when scattered chunks are lost.
+const minRequestCost = 4
+
 // Download is the receiver's side of one transfer.
 type Download struct {
 	chunkInterval, retryInterval time.Duration
@@ -77,7 +80,7 @@ func (d *Download) TakeRequest(now time.Duration) (request wire.ChunkRequest, is
 	for offset := range count {
 		d.pending = append(d.pending, pendingChunk{first + offset, now + d.retryInterval})
 	}
-	d.nextRequestAt = now + time.Duration(count)*d.chunkInterval
+	d.nextRequestAt = now + time.Duration(max(count, minRequestCost))*d.chunkInterval
 	return wire.ChunkRequest{Document: d.document, FirstIndex: uint32(first), Count: uint8(count), IsRetry: isRetry}, true
 }
 

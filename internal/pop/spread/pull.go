@@ -1,28 +1,21 @@
 package spread
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"vasterline.dev/vasterline/internal/revision"
-	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	// pullChunksPerSecond is 8 Mbit/s, which moves a snapshot of 9,000 sites in under a second.
-	pullChunksPerSecond = 1000
-	// responseTime is what a peer may take to answer, beyond the round trip.
-	responseTime = 60 * time.Millisecond
 	// A failed pull doubles the timeouts and the delay of the next from that peer, maxDoublings times.
 	failureDelay = 100 * time.Millisecond
 	maxDoublings = 3
@@ -36,16 +29,6 @@ var (
 	errTimeout = errors.New("the peer did not answer in time")
 	errRefused = errors.New("this PoP cannot apply the revision")
 )
-
-type receivedChunk struct {
-	wire.ConfigChunk
-	data []byte
-}
-
-// HandleChunk copies data and does not block.
-func (e *Exchange[Peer]) HandleChunk(chunk wire.ConfigChunk, data []byte) {
-	trySend(e.chunks, receivedChunk{chunk, bytes.Clone(data)})
-}
 
 // source is a peer to pull from.
 type source[Peer comparable] struct {
@@ -76,7 +59,9 @@ func (e *Exchange[Peer]) pullRevisions(ctx context.Context) {
 			refusedUntil = e.network.Now() + refusalDelay
 		}
 		if err != nil && ctx.Err() == nil {
-			errorLog.Do(func() { e.logger.Warn("cannot get the configuration from a peer", "version", from.status.Version, "error", err) })
+			errorLog.Do(func() {
+				e.logger.Warn("cannot get the configuration from a peer", "version", from.status.Version, "error", err)
+			})
 		}
 	}
 }
@@ -152,60 +137,13 @@ func (e *Exchange[Peer]) pullConfig(ctx context.Context, from source[Peer], base
 	return nil
 }
 
-// downloadDocument returns nil and no error if the leader has meanwhile sent the claimed revision.
-func (e *Exchange[Peer]) downloadDocument(ctx context.Context, from source[Peer], base wire.ConfigVersion) ([]byte, error) {
-	pullID, startedAt := rand.Uint32(), e.network.Now()
-	retryInterval := from.roundTrip + responseTime
-	download := transfer.NewDownload(startedAt, pullChunksPerSecond, retryInterval)
-	// attemptCount is how often a request may go unanswered before another peer is tried.
-	attemptCount := 2 << min(from.failureCount, maxDoublings)
-	var proven wire.ConfigVersion
-	for now := startedAt; from.status.Version.IsAfter(e.store.GetConfig().Version()); now = e.network.Now() {
-		deadline := download.GetProgressTime() + min(time.Duration(attemptCount)*retryInterval, proofLifetime)
-		if now >= deadline {
-			return nil, errTimeout
-		}
-		if request, isDue := download.TakeRequest(now); isDue {
-			e.network.SendRequest(from.peer, wire.ConfigRequest{PullID: pullID, Base: base, ChunkRequest: request})
-		}
-		select {
-		case chunk := <-e.chunks:
-			if chunk.PullID != pullID || !download.AddChunk(e.network.Now(), chunk.ChunkHeader, chunk.data) {
-				continue
-			}
-			if chunk.Index == 0 {
-				header, _, err := decodeHeader(e.verifier, chunk.data)
-				if err != nil {
-					return nil, err
-				}
-				if proven = wire.NewConfigVersion(header); from.status.Version.IsAfter(proven) {
-					return nil, fmt.Errorf("the peer sent %v", proven)
-				}
-				attemptCount *= 2
-			}
-			if proven != (wire.ConfigVersion{}) {
-				e.recordProof(proven, startedAt)
-			}
-			if document, isComplete := download.JoinChunks(); isComplete {
-				return document, nil
-			}
-		case <-e.newClaims:
-			if best, found := e.selectSource(); found && best.failureCount < from.failureCount && proven == (wire.ConfigVersion{}) {
-				return nil, errTimeout
-			}
-		case <-time.After(max(min(download.GetNextRequestTime(), deadline)-now, time.Millisecond)):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return nil, nil
-}
-
 // announceVersion saves a revision the wait for a probe at each PoP of a chain.
 func (e *Exchange[Peer]) announceVersion(version wire.ConfigVersion) {
 	const maxAnnouncementCount = 4
 	now := e.network.Now()
-	behind := e.rankPeers(func(state *peerState) bool { return now-state.heardAt < claimLifetime && version.IsAfter(state.status.Version) })
+	behind := e.rankPeers(func(state *peerState) bool {
+		return now-state.heardAt < claimLifetime && version.IsAfter(state.status.Version)
+	})
 	for _, recipient := range behind[:min(len(behind), maxAnnouncementCount)] {
 		e.network.SendStatus(recipient.peer)
 	}
