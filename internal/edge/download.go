@@ -1,80 +1,110 @@
 package edge
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	chunkRetryInterval = 500 * time.Millisecond
-	maxAssignmentSize  = 64 << 20
+	// downloadChunksPerSecond is 1.5 Mbit/s from each PoP, for a full list of routes.
+	downloadChunksPerSecond = 200
+	chunkRetryInterval      = 500 * time.Millisecond
+	// downloadTimeout restarts a download whose document the PoP no longer has.
+	downloadTimeout = 2 * time.Second
 )
 
 // download fetches the assignment from one PoP whenever that PoP announces a new digest.
 type download struct {
 	announcedDigest, fetchedDigest uint64
-	checksum                       uint32
-	data                           []byte
-	nextRequestAt                  time.Duration
+	// chunks is nil between downloads.
+	chunks *transfer.Download
+	// base is what the PoP's delta applies to. It is nil if the last one gave the wrong routes.
+	base           *vasterlinev1.Assignment
+	needsAllRoutes bool
 }
 
-// requestChunks asks each PoP with news for its next chunk, and returns when to ask again.
+// requestChunks asks each PoP with a new digest for its next chunks, and returns when to ask again.
 func (r *receiver) requestChunks() time.Duration {
 	next := link.Never
 	for _, source := range r.uplinks {
 		state := &source.download
-		if state.announcedDigest == state.fetchedDigest || source.getPeer().Selection().Quality() == link.Down {
+		if state.announcedDigest == state.fetchedDigest || source.getPeer().Selection().State() == health.Down {
+			state.chunks = nil
 			continue
 		}
-		if r.Now() >= state.nextRequestAt {
-			request := wire.AssignmentRequest{Offset: uint32(len(state.data)), WithRoutes: r.node.options.FetchRoutes}
-			r.SendControl(source.getPeer(), wire.RecordMessage, wire.AppendMessage(nil, request))
-			state.nextRequestAt = r.Now() + chunkRetryInterval
+		if state.chunks == nil || r.Now()-state.chunks.GetProgressTime() > downloadTimeout {
+			state.chunks, state.base = transfer.NewDownload(r.Now(), downloadChunksPerSecond, chunkRetryInterval), r.assignment
+			if state.needsAllRoutes {
+				state.base = nil
+			}
 		}
-		next = min(next, state.nextRequestAt)
+		if chunks, isDue := state.chunks.TakeRequest(r.Now()); isDue {
+			request := wire.AssignmentRequest{WithRoutes: r.node.options.FetchRoutes, Base: wire.NewConfigVersion(state.base), ChunkRequest: chunks}
+			r.SendControl(source.getPeer(), wire.RecordMessage, wire.AppendMessage(nil, request))
+		}
+		next = min(next, state.chunks.GetNextRequestTime())
 	}
 	return next
 }
 
 func (r *receiver) handleChunk(source *uplink, chunk wire.AssignmentChunk, data []byte) drop.Reason {
 	state := &source.download
-	if chunk.Checksum != state.checksum {
-		state.checksum, state.data = chunk.Checksum, nil
-	}
-	if chunk.Size > maxAssignmentSize {
-		return drop.Malformed
-	}
-	if int(chunk.Offset) != len(state.data) {
+	if state.chunks == nil || !state.chunks.AddChunk(r.Now(), chunk.ChunkHeader, data) {
 		return drop.None // The answer to a repeated request.
 	}
-	state.data, state.nextRequestAt = append(state.data, data...), 0
-	if len(state.data) < int(chunk.Size) {
+	encoded, isComplete := state.chunks.JoinChunks()
+	if !isComplete {
 		return drop.None
 	}
-	encoded := state.data
-	*state = download{announcedDigest: chunk.Digest, fetchedDigest: chunk.Digest}
-	assignment := &vasterlinev1.Assignment{}
-	if proto.Unmarshal(encoded, assignment) != nil {
+	state.chunks = nil
+	update := &controlv1.AssignmentUpdate{}
+	if proto.Unmarshal(encoded, update) != nil || update.Assignment == nil {
 		return drop.Malformed
 	}
-	r.acceptAssignment(assignment)
+	// The PoP may hold an older configuration than the edge's other PoP.
+	if !wire.NewConfigVersion(r.assignment).IsAfter(wire.NewConfigVersion(update.Assignment)) {
+		if state.needsAllRoutes = update.IsDelta && !applyRouteDelta(state.base, update); state.needsAllRoutes {
+			return drop.None
+		}
+		r.acceptAssignment(update.Assignment)
+	}
+	digest := wire.AccessStatus{SiteDigest: update.SiteDigest, RoutesDigest: update.RoutesDigest}.SelectDigest(r.node.options.FetchRoutes)
+	*state = download{announcedDigest: digest, fetchedDigest: digest}
 	return drop.None
 }
 
-// acceptAssignment ignores an assignment from a PoP that holds an older configuration.
+// applyRouteDelta completes the routes of update with those of base, and reports whether they then
+// have the PoP's digest. The delta is of the tenant's prefixes, which include the site's own.
+func applyRouteDelta(base *vasterlinev1.Assignment, update *controlv1.AssignmentUpdate) bool {
+	next, isExcluded := update.Assignment, map[string]bool{}
+	for _, prefix := range slices.Concat(next.Prefixes, update.WithdrawnRoutes) {
+		isExcluded[prefix] = true
+	}
+	hasExclusion := func(prefix string) bool { return isExcluded[prefix] }
+	added := slices.DeleteFunc(next.Routes, hasExclusion)
+	for _, prefix := range added {
+		isExcluded[prefix] = true
+	}
+	next.Routes = append(slices.DeleteFunc(slices.Concat(base.GetRoutes(), base.GetPrefixes()), hasExclusion), added...)
+	var digest uint64
+	for _, prefix := range slices.Concat(next.Routes, next.Prefixes) {
+		digest += wire.HashRoute(prefix)
+	}
+	return digest == update.RoutesDigest
+}
+
 func (r *receiver) acceptAssignment(assignment *vasterlinev1.Assignment) {
-	order := cmp.Or(
-		cmp.Compare(assignment.GetGeneration(), r.assignment.GetGeneration()),
-		cmp.Compare(assignment.GetRevision(), r.assignment.GetRevision()),
-	)
-	if order < 0 || proto.Equal(assignment, r.assignment) {
+	if proto.Equal(assignment, r.assignment) {
 		return
 	}
 	r.applyAssignment(assignment)

@@ -1,13 +1,11 @@
 package policy
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/gaissmai/bart"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -29,6 +27,8 @@ type builder struct {
 type tenantDraft struct {
 	tenant
 	routeChanges *bart.Txn[*Site]
+	// changedPrefixes is nil for a tenant that the previous table lacks.
+	changedPrefixes map[netip.Prefix]bool
 }
 
 func newBuilder(t *Table) *builder {
@@ -79,7 +79,7 @@ func (t *Table) Apply(update *vasterlinev1.ConfigUpdate) (*Table, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, fmt.Errorf("compile revision %d: %w", update.GetRevision(), err)
 	}
-	b.commitDrafts()
+	b.commitDrafts(update.GetRevision())
 	b.updateDecisionVersions(t)
 	return b.Table, nil
 }
@@ -216,7 +216,8 @@ func (b *builder) addSite(site *Site) error {
 	draft.siteIDs = slices.Insert(draft.siteIDs, index, site.ID)
 	for _, prefix := range site.Prefixes {
 		draft.routeChanges.Insert(prefix, site)
-		draft.prefixDigest += hashPrefix(site.ID, prefix)
+		draft.prefixDigest += hashPrefix(prefix)
+		draft.togglePrefix(prefix)
 	}
 	return parser.buildError("site", site.Name)
 }
@@ -231,13 +232,9 @@ func (b *builder) removeSite(site *Site) {
 	}
 	for _, prefix := range site.Prefixes {
 		draft.routeChanges.Delete(prefix)
-		draft.prefixDigest -= hashPrefix(site.ID, prefix)
+		draft.prefixDigest -= hashPrefix(prefix)
+		draft.togglePrefix(prefix)
 	}
-}
-
-func hashPrefix(siteID wire.SiteID, prefix netip.Prefix) uint64 {
-	encoded, _ := prefix.AppendBinary(make([]byte, 0, 32)) // never fails
-	return xxhash.Sum64(binary.BigEndian.AppendUint32(encoded, uint32(siteID)))
 }
 
 func (b *builder) addPolicy(object *vasterlinev1.Policy) error {
@@ -269,7 +266,7 @@ func (b *builder) getDraft(id wire.TenantID) *tenantDraft {
 	if draft == nil {
 		draft = &tenantDraft{}
 		if current := b.tenants.get(id); current != nil {
-			draft.tenant = *current
+			draft.tenant, draft.changedPrefixes = *current, map[netip.Prefix]bool{}
 		} else {
 			draft.routes = new(bart.Table[*Site])
 		}
@@ -279,13 +276,14 @@ func (b *builder) getDraft(id wire.TenantID) *tenantDraft {
 	return draft
 }
 
-func (b *builder) commitDrafts() {
+func (b *builder) commitDrafts(revision uint64) {
 	for id, draft := range b.drafts {
 		if len(draft.siteIDs) == 0 && draft.rules == nil {
 			b.tenants.delete(id)
 			continue
 		}
 		draft.routes = draft.routeChanges.Commit()
+		draft.logChangedPrefixes(revision)
 		b.tenants.set(id, new(draft.tenant))
 	}
 	b.defaultClass = b.classes[b.classIDs.get(defaultClassName)]

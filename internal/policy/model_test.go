@@ -270,7 +270,7 @@ func (m *model) checkSites(t *testing.T, table *Table) {
 		for site := range table.TenantSites(tenantID) {
 			siteIDs = append(siteIDs, site.ID)
 			for _, text := range m.objects[site.Name].GetSite().Prefixes {
-				digest += hashPrefix(site.ID, netip.MustParsePrefix(text))
+				digest += hashPrefix(netip.MustParsePrefix(text))
 			}
 		}
 		slices.Sort(expected)

@@ -46,6 +46,7 @@ type tenant struct {
 	rules        *ruleList // nil without a policy
 	siteIDs      []wire.SiteID
 	prefixDigest uint64
+	prefixLog    []prefixChange // oldest first
 }
 
 // Table is one revision of the configuration. It shares what has not changed with the previous one.
@@ -91,8 +92,7 @@ func (t *Table) TenantSites(id wire.TenantID) iter.Seq[*Site] {
 	}
 }
 
-// PrefixDigest returns a hash of a tenant's prefixes and the site of each. It does not depend on
-// the process or on the order of updates.
+// PrefixDigest returns the sum of wire.HashRoute over a tenant's prefixes.
 func (t *Table) PrefixDigest(id wire.TenantID) uint64 {
 	if tenant := t.tenants.get(id); tenant != nil {
 		return tenant.prefixDigest

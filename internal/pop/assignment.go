@@ -1,29 +1,32 @@
 package pop
 
 import (
-	"hash/crc32"
 	"hash/maphash"
 	"net/netip"
 
 	"google.golang.org/protobuf/proto"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
-
-// assignmentChunkSize fits one datagram on a narrow path.
-const assignmentChunkSize = 880
 
 // digestSeed differs between processes, so an edge compares digests only from one PoP.
 var digestSeed = maphash.MakeSeed()
 
+// encodedAssignment is the answer to an edge's request. A download in progress outlasts its key.
 type encodedAssignment struct {
-	digest   uint64
-	checksum uint32
-	data     []byte
+	*transfer.Document
+	assignmentKey
+}
+
+type assignmentKey struct {
+	base, version wire.ConfigVersion
+	withRoutes    bool
 }
 
 func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
@@ -53,29 +56,27 @@ func (w *worker) sendAccessStatus(site *attachedSite) {
 	}
 }
 
-// handleAssignmentRequest sends one chunk. The edge asks for each in turn, so the PoP retransmits
-// nothing.
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
 	request, _, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
 	site := w.config.policy.Site(attached.id)
 	if !ok || site == nil {
 		return drop.Malformed
 	}
-	digest := w.buildAccessStatus(attached).SelectDigest(request.WithRoutes)
-	document := attached.assignment.Load()
-	if document == nil || request.Offset == 0 && document.digest != digest {
-		data, _ := proto.Marshal(w.config.buildAssignment(site, request.WithRoutes)) // All its strings are valid UTF-8.
-		document = &encodedAssignment{digest, crc32.ChecksumIEEE(data), data}
+	document, key := attached.assignment.Load(), assignmentKey{request.Base, wire.ConfigVersion{Generation: uint8(w.config.generation), Revision: w.config.revision}, request.WithRoutes}
+	if document == nil || document.ID != request.Document && document.assignmentKey != key {
+		update, status := w.config.buildAssignmentUpdate(site, request), w.buildAccessStatus(attached)
+		update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
+		data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
+		document = &encodedAssignment{transfer.NewDocument(data), key}
 		attached.assignment.Store(document)
 	}
-	size := uint32(len(document.data))
-	offset := min(request.Offset, size)
-	chunk := wire.AssignmentChunk{Digest: document.digest, Checksum: document.checksum, Size: size, Offset: offset}
-	w.sendSiteMessage(peer, chunk, document.data[offset:min(offset+assignmentChunkSize, size)])
+	for header, data := range document.SelectChunks(request.ChunkRequest) {
+		w.sendSiteMessage(peer, wire.AssignmentChunk{ChunkHeader: header}, data)
+	}
 	return drop.None
 }
 
-func (s *snapshot) buildAssignment(site *policy.Site, withRoutes bool) *vasterlinev1.Assignment {
+func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.AssignmentRequest) *controlv1.AssignmentUpdate {
 	assignment := &vasterlinev1.Assignment{
 		Generation: s.generation,
 		Revision:   s.revision,
@@ -87,15 +88,20 @@ func (s *snapshot) buildAssignment(site *policy.Site, withRoutes bool) *vasterli
 			assignment.Pops = append(assignment.Pops, entry.endpoint)
 		}
 	}
-	if !withRoutes {
-		return assignment
-	}
-	for other := range s.policy.TenantSites(site.Tenant) {
-		if other.ID != site.ID {
-			assignment.Routes = appendPrefixes(assignment.Routes, other.Prefixes)
+	update := &controlv1.AssignmentUpdate{Assignment: assignment}
+	switch {
+	case !request.WithRoutes:
+	case request.Base != wire.ConfigVersion{}:
+		added, withdrawn := s.policy.ListPrefixChanges(site.Tenant, request.Base.Revision)
+		update.IsDelta, assignment.Routes, update.WithdrawnRoutes = true, appendPrefixes(nil, added), appendPrefixes(nil, withdrawn)
+	default:
+		for other := range s.policy.TenantSites(site.Tenant) {
+			if other.ID != site.ID {
+				assignment.Routes = appendPrefixes(assignment.Routes, other.Prefixes)
+			}
 		}
 	}
-	return assignment
+	return update
 }
 
 func appendPrefixes(texts []string, prefixes []netip.Prefix) []string {

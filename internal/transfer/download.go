@@ -8,7 +8,7 @@ import (
 )
 
 // minRequestCost, in chunks, bounds the rate of requests when scattered chunks are lost.
-const minRequestCost = 4
+const minRequestCost = 2
 
 // Download is the receiver's side of one transfer.
 type Download struct {

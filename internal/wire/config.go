@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Types of the messages that spread the configuration.
@@ -59,6 +61,10 @@ func ParseBackboneStatus(value []byte) (config ConfigStatus, reachable PoPSet, o
 	version := ConfigVersion{value[0], binary.BigEndian.Uint64(value[1:])}
 	return ConfigStatus{version, binary.BigEndian.Uint32(value[9:])}, value[configStatusSize:], true
 }
+
+// HashRoute hashes a prefix in canonical form. AccessStatus.RoutesDigest is the sum over a tenant's
+// prefixes, so an edge can check the result of a delta.
+func HashRoute(prefix string) uint64 { return xxhash.Sum64String(prefix) }
 
 // ChunkRequest asks for consecutive chunks of a document.
 type ChunkRequest struct {

@@ -105,20 +105,16 @@ type FlowHint struct {
 	Treatment Treatment
 }
 
-// AssignmentRequest asks a PoP for part of the edge's encoded assignment.
+// AssignmentRequest asks a PoP for part of the edge's encoded AssignmentUpdate.
 type AssignmentRequest struct {
-	Offset     uint32
 	WithRoutes bool
+	// Base is the version of the edge's routes. The zero value asks for all routes.
+	Base ConfigVersion
+	ChunkRequest
 }
 
-// AssignmentChunk precedes the bytes at Offset of an encoded assignment.
-type AssignmentChunk struct {
-	// Digest is the value of AccessStatus.SelectDigest that the assignment corresponds to.
-	Digest   uint64
-	Checksum uint32
-	Size     uint32
-	Offset   uint32
-}
+// AssignmentChunk precedes part of the answer to an AssignmentRequest.
+type AssignmentChunk struct{ ChunkHeader }
 
 // Type implements Message.
 func (Probe) Type() MessageType { return MessageProbe }

@@ -12,6 +12,7 @@ import (
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 const (
@@ -174,11 +175,90 @@ func (x *ConfigSignature) GetValue() []byte {
 	return nil
 }
 
+// AssignmentUpdate goes from a PoP to an edge.
+type AssignmentUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a delta, `routes` holds only the prefixes that the tenant has gained.
+	Assignment      *v1.Assignment `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	IsDelta         bool           `protobuf:"varint,2,opt,name=is_delta,json=isDelta,proto3" json:"is_delta,omitempty"`
+	WithdrawnRoutes []string       `protobuf:"bytes,3,rep,name=withdrawn_routes,json=withdrawnRoutes,proto3" json:"withdrawn_routes,omitempty"`
+	// The digests of the access status that the assignment corresponds to.
+	SiteDigest    uint64 `protobuf:"fixed64,4,opt,name=site_digest,json=siteDigest,proto3" json:"site_digest,omitempty"`
+	RoutesDigest  uint64 `protobuf:"fixed64,5,opt,name=routes_digest,json=routesDigest,proto3" json:"routes_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignmentUpdate) Reset() {
+	*x = AssignmentUpdate{}
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignmentUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignmentUpdate) ProtoMessage() {}
+
+func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignmentUpdate.ProtoReflect.Descriptor instead.
+func (*AssignmentUpdate) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AssignmentUpdate) GetAssignment() *v1.Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *AssignmentUpdate) GetIsDelta() bool {
+	if x != nil {
+		return x.IsDelta
+	}
+	return false
+}
+
+func (x *AssignmentUpdate) GetWithdrawnRoutes() []string {
+	if x != nil {
+		return x.WithdrawnRoutes
+	}
+	return nil
+}
+
+func (x *AssignmentUpdate) GetSiteDigest() uint64 {
+	if x != nil {
+		return x.SiteDigest
+	}
+	return 0
+}
+
+func (x *AssignmentUpdate) GetRoutesDigest() uint64 {
+	if x != nil {
+		return x.RoutesDigest
+	}
+	return 0
+}
+
 var File_vasterline_control_v1_config_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\"\xd0\x01\n" +
+	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\x1a\x1evasterline/v1/assignment.proto\"\xd0\x01\n" +
 	"\fSignedConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -191,7 +271,16 @@ const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\x0fConfigSignature\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\fR\awitness\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05valueB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xd9\x01\n" +
+	"\x10AssignmentUpdate\x129\n" +
+	"\n" +
+	"assignment\x18\x01 \x01(\v2\x19.vasterline.v1.AssignmentR\n" +
+	"assignment\x12\x19\n" +
+	"\bis_delta\x18\x02 \x01(\bR\aisDelta\x12)\n" +
+	"\x10withdrawn_routes\x18\x03 \x03(\tR\x0fwithdrawnRoutes\x12\x1f\n" +
+	"\vsite_digest\x18\x04 \x01(\x06R\n" +
+	"siteDigest\x12#\n" +
+	"\rroutes_digest\x18\x05 \x01(\x06R\froutesDigestB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_config_proto_rawDescOnce sync.Once
@@ -205,18 +294,21 @@ func file_vasterline_control_v1_config_proto_rawDescGZIP() []byte {
 	return file_vasterline_control_v1_config_proto_rawDescData
 }
 
-var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_vasterline_control_v1_config_proto_goTypes = []any{
-	(*SignedConfig)(nil),    // 0: vasterline.control.v1.SignedConfig
-	(*ConfigSignature)(nil), // 1: vasterline.control.v1.ConfigSignature
+	(*SignedConfig)(nil),     // 0: vasterline.control.v1.SignedConfig
+	(*ConfigSignature)(nil),  // 1: vasterline.control.v1.ConfigSignature
+	(*AssignmentUpdate)(nil), // 2: vasterline.control.v1.AssignmentUpdate
+	(*v1.Assignment)(nil),    // 3: vasterline.v1.Assignment
 }
 var file_vasterline_control_v1_config_proto_depIdxs = []int32{
 	1, // 0: vasterline.control.v1.SignedConfig.signature:type_name -> vasterline.control.v1.ConfigSignature
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: vasterline.control.v1.AssignmentUpdate.assignment:type_name -> vasterline.v1.Assignment
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_config_proto_init() }
@@ -230,7 +322,7 @@ func file_vasterline_control_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_config_proto_rawDesc), len(file_vasterline_control_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
