@@ -11,6 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/udpio/mmsg"
@@ -21,10 +22,11 @@ import (
 // acknowledgements, but its shard drives it, so that a thousand peers cost no wake-ups.
 type peer struct {
 	*mesh.Worker
-	node   *mesh.Node
-	tested *mesh.Peer
-	shard  *shard
-	index  int
+	eliminator redundancy.Eliminator
+	node       *mesh.Node
+	tested     *mesh.Peer
+	shard      *shard
+	index      int
 	// pollAt is on the shard's clock.
 	pollAt  time.Duration
 	isWoken atomic.Bool
@@ -68,7 +70,7 @@ func (p *peer) queuePacket(sent *flow, size int) {
 		}
 		packet := p.shard.packetBuffer[:size]
 		sent.writePacket(packet, trialID, sendTime)
-		p.SendPacket(p.tested, treatment, packet)
+		p.SendPacket(p.tested, treatment, wire.Packet{Data: packet})
 		return
 	}
 	encoded := sent.stamp.Encode(p.shard.packetBuffer[:])
@@ -91,8 +93,8 @@ func (p *peer) queuePacket(sent *flow, size int) {
 func (p *peer) HandleRecord(_ *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
 	switch recordType {
 	case wire.RecordPacket:
-		if record, reason := p.tested.AcceptPacket(value); reason != drop.SecondCopy {
-			p.shard.checkPacket(p.index, record.Packet)
+		if record, _ := wire.ParseAccessPacket(value); p.eliminator.AcceptTag(p.Now(), record.Tag) {
+			p.shard.checkPacket(p.index, record.Data)
 		}
 	case wire.RecordRouted:
 		header, payload, ok := wire.ParseRouteHeader(value)

@@ -6,6 +6,7 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -17,7 +18,7 @@ type receiver struct {
 	node         *Node
 	queue        tun.Queue
 	writtenCount uint64
-	hedges       mesh.HedgeFilter
+	eliminator   redundancy.Eliminator
 
 	assignment *vasterlinev1.Assignment
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
@@ -34,14 +35,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 	sender := peer.Owner.(*uplink)
 	switch recordType {
 	case wire.RecordPacket:
-		record, reason := peer.AcceptPacket(value)
-		if reason == drop.None {
-			record.Packet, reason = r.hedges.AcceptPacket(r.Now(), record.Packet)
-		}
-		if reason == drop.None {
-			r.writePacket(record.Packet)
-		}
-		return reason
+		return r.handlePacket(value)
 	case wire.RecordStatus:
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.Ready)
@@ -62,6 +56,18 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		return drop.WrongRole
 	}
 	return drop.Malformed
+}
+
+func (r *receiver) handlePacket(value []byte) drop.Reason {
+	record, ok := wire.ParseAccessPacket(value)
+	if !ok {
+		return drop.Malformed
+	}
+	if !r.eliminator.AcceptTag(r.Now(), record.Tag) {
+		return drop.SecondCopy
+	}
+	r.writePacket(record.Data)
+	return drop.None
 }
 
 func (r *receiver) writePacket(packet []byte) {

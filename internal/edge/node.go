@@ -87,7 +87,7 @@ func New(options Options) (*Node, error) {
 	}
 	inbound := &receiver{node: node, queue: options.Queues[0]}
 	inbound.Worker = node.mesh.AddWorker(inbound)
-	inbound.hedges.Start(node.mesh.Now())
+	inbound.eliminator.StartQuarantine(node.mesh.Now())
 	inbound.applyAssignment(options.Assignment)
 	for _, queue := range options.Queues {
 		node.senders = append(node.senders, &sender{Worker: node.mesh.AddWorker(nil), node: node, queue: queue})

@@ -8,7 +8,6 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/wire"
@@ -75,20 +74,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		s.node.sendTooBig(packet)
 		return drop.TooBig
 	}
-	treatment := s.node.treatments.byLabel[s.flow.Label(s.node.site)]
-	isDiverted := treatment&wire.TreatmentDiverted != 0
-	if isDiverted || treatment&wire.TreatmentExpedited != 0 && active.getPeer().Selection().IsSilent() {
-		switch standby := s.node.standby.Load(); {
-		case standby == nil || standby == active || standby.getPeer().Selection().Quality() <= link.Suspect:
-			treatment &^= wire.TreatmentDiverted
-		case isDiverted:
-			s.SendPacket(standby.getPeer(), treatment&^wire.TreatmentDiverted, packet)
-		default:
-			packet = s.TagPacket(packet)
-			s.SendPacket(standby.getPeer(), treatment|wire.TreatmentSecondCopy, packet)
-		}
-	}
-	s.SendPacket(active.getPeer(), treatment, packet)
+	s.sendCopies(active, s.node.treatments.byLabel[s.flow.Label(s.node.site)], wire.Packet{Data: packet})
 	return drop.None
 }
 
@@ -121,6 +107,6 @@ func (t *treatmentTable) clearDiversions() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for label := range t.byLabel {
-		t.byLabel[label] &^= wire.TreatmentDiverted
+		t.byLabel[label] &^= wire.StandbyTreatments
 	}
 }

@@ -152,8 +152,6 @@ func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, ro
 		lastHeardAt:  n.Now(),
 	}
 	peer.timer.queue = n.timerQueues[int(peer.steeringByte)%len(n.timerQueues)]
-	// The other end may remember the sequence numbers of an earlier Peer with this key.
-	peer.nextCopySequence.Store(uint64(n.Now() / time.Microsecond))
 	return peer
 }
 

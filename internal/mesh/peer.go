@@ -88,9 +88,6 @@ type Peer struct {
 	// staleAddresses are the providers not heard since a site's address changed on another one.
 	staleAddresses link.ProviderSet
 
-	nextCopySequence atomic.Uint64
-	copyWindow       session.Window
-
 	timer timer
 }
 

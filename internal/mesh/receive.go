@@ -144,8 +144,7 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 	return drop.None
 }
 
-// confirmSession precedes the records of a session's first datagram, because it may reset the
-// window that would discard their second copies.
+// confirmSession precedes the records of a session's first datagram, so that their replies can use it.
 func (w *Worker) confirmSession(opened *peerSession) {
 	opened.peer.mutex.Lock()
 	defer opened.peer.mutex.Unlock()

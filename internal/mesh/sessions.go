@@ -161,7 +161,6 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 	p.current.Store(confirmed)
 	if previous == nil || previous.Remote.BootID != confirmed.Remote.BootID {
 		p.removeSessions(func(s *peerSession) bool { return s.isConfirmed && s.Remote.BootID != confirmed.Remote.BootID })
-		p.copyWindow = session.Window{}
 		p.connectedAt.Store(int64(now))
 		p.link.Reset(now)
 		return

@@ -1,10 +1,12 @@
 package mesh
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
@@ -73,7 +75,7 @@ type Worker struct {
 	actions       link.Actions
 	scratch       []byte
 	relayedTrain  train
-	taggedPacket  []byte
+	sequencer     redundancy.Sequencer
 	joinedRecord  []byte
 	overflowCount uint64
 }
@@ -86,6 +88,7 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 	if index < len(n.timerQueues) {
 		worker.timers = n.timerQueues[index]
 	}
+	worker.sequencer = redundancy.NewSequencer(rand.Uint64()) // A seeded Environment may repeat after a restart.
 	worker.backbone, _ = handler.(BackboneHandler)
 	worker.trains.initialize(worker.backbone != nil)
 	worker.relayedTrain.pool = &worker.trains.pool

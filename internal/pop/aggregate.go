@@ -86,7 +86,7 @@ type delayedPacket struct {
 // The excess of a latency class is demoted: it travels as bulk, so only where there is room. So
 // is all of a flooding flow, which a failover would otherwise move onto the paths of other calls.
 func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop.Reason {
-	wireBytes := len(packet.data) + wire.PacketOverhead(egress.routes.Routes[0].Planned.Segments.Len())
+	wireBytes := packet.Size() + wire.PacketOverhead(egress.routes.Routes[0].Planned.Segments.Len())
 	if wireBytes > wire.UnderlayMTU {
 		wireBytes += wire.DatagramOverhead + 2*wire.RecordHeaderSize
 	}
@@ -98,7 +98,7 @@ func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop
 	}
 	if decision.IsExcess || decision.IsFlooding {
 		packet.class = &demotedClass
-		w.demotedCounter.add(len(packet.data))
+		w.demotedCounter.add(len(packet.Data))
 	}
 	isPaced := isBulk || decision.IsFlooding && isCapped
 	if isPaced && (decision.Delay > minShapingDelay || !w.delayed.IsEmpty()) { // It must not overtake its flow.
@@ -106,13 +106,13 @@ func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop
 		if item == nil {
 			return drop.RateLimit
 		}
-		buffer := item.data[:0]
-		buffer = append(buffer, packet.data...)
+		buffer := item.Data[:0]
+		buffer = append(buffer, packet.Data...)
 		*item = delayedPacket{*packet, egress, chosen}
-		item.data = buffer
+		item.Data = buffer
 		return drop.None
 	}
-	return w.stampPacket(egress, chosen, packet)
+	return w.sendCopies(egress, chosen, packet)
 }
 
 var demotedClass = policy.Class{Service: wire.ServiceBulk, Copies: 1}
@@ -120,8 +120,8 @@ var demotedClass = policy.Class{Service: wire.ServiceBulk, Copies: 1}
 // sendDelayedPackets returns when the next one is due.
 func (w *worker) sendDelayedPackets() time.Duration {
 	for item := w.delayed.Pop(w.Now()); item != nil; item = w.delayed.Pop(w.Now()) {
-		w.node.mesh.Drops.Add(w.stampPacket(item.egress, item.route, &item.classifiedPacket), 1)
-		*item = delayedPacket{classifiedPacket: classifiedPacket{data: item.data}} // Release the epoch's table.
+		w.node.mesh.Drops.Add(w.sendCopies(item.egress, item.route, &item.classifiedPacket), 1)
+		*item = delayedPacket{classifiedPacket: classifiedPacket{Packet: wire.Packet{Data: item.Data}}} // Release the epoch's table.
 	}
 	if dueAt, ok := w.delayed.GetNextDueTime(); ok {
 		return dueAt

@@ -27,11 +27,7 @@ func (w *worker) terminateRoute(header wire.RouteHeader, payload []byte) drop.Re
 	// The header is the associated data, so this fails if a transit PoP changed the list or epoch.
 	plaintext, err := w.OpenPayload(keys, header, payload)
 	if err != nil {
-		reason := mesh.ConvertOpenError(err)
-		if reason == drop.Replayed && w.countCopies(header) > 1 {
-			return drop.SecondCopy
-		}
-		return reason
+		return mesh.ConvertOpenError(err)
 	}
 	if header.Kind() == wire.PayloadPacket {
 		return w.handleEgressPacket(header, plaintext)
@@ -54,7 +50,8 @@ func (w *worker) countCopies(header wire.RouteHeader) int {
 }
 
 func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) drop.Reason {
-	if _, packet := wire.CutHedgeTag(plaintext[min(wire.DestinationSize, len(plaintext)):]); !ippacket.Parse(packet, &w.flow) {
+	packet, ok := wire.ParsePacket(plaintext[min(wire.DestinationSize, len(plaintext)):])
+	if !ok || !ippacket.Parse(packet.Data, &w.flow) {
 		return drop.MalformedPacket
 	}
 	tenant, siteID := wire.TenantID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
@@ -70,15 +67,19 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 		return drop.WrongDestination
 	}
 	site.recordIngress(header.Segment(0).PoP())
-	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), plaintext[wire.DestinationSize:])
+	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), packet, header.Copy())
 }
 
-// deliverPacket sends packet to site, which may be nil.
-func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, packet []byte) drop.Reason {
+// deliverPacket sends the first copy of packet that arrives to site, which may be nil.
+func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet, copyNumber uint8) drop.Reason {
 	if site == nil {
 		return drop.SiteUnreachable
 	}
-	w.counters[stageEgress].add(len(packet))
+	// A router eliminates nothing, and another PoP may be handing it copy 0.
+	if packet.Tag.IsDivergent && copyNumber != 0 && !site.hasEdge() || !site.delivered.AcceptTag(w.Now(), packet.Tag) {
+		return drop.SecondCopy
+	}
+	w.counters[stageEgress].add(len(packet.Data))
 	return w.sendSitePacket(site, treatment, packet)
 }
 

@@ -5,23 +5,20 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
-	"vasterline.dev/vasterline/internal/pop/failover"
-	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 // classifiedPacket is a customer packet that policy has allowed.
 type classifiedPacket struct {
-	// data may start with a hedge tag.
-	data        []byte
+	wire.Packet
 	flowLabel   uint32
 	destination *policy.Site
 	class       *policy.Class
-	// The second copy of a hedged packet avoids silentPoP, unless that is 0.
-	isSecondCopy bool
-	silentPoP    wire.PoPID
+	// copyNumber is 1 if the edge has sent the first copy to another machine.
+	copyNumber uint8
+	// avoidedPoP is the PoP that got the first copy of a hedged packet, or 0.
+	avoidedPoP wire.PoPID
 }
 
 func getTreatment(service wire.Service, copyCount int) wire.Treatment {
@@ -36,17 +33,19 @@ func getTreatment(service wire.Service, copyCount int) wire.Treatment {
 }
 
 // handleSitePacket is the ingress. The tenant comes from the session, never from the packet.
-func (w *worker) handleSitePacket(source *attachedSite, peer *mesh.Peer, value []byte) drop.Reason {
-	record, reason := peer.AcceptPacket(value)
+func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reason {
+	record, ok := wire.ParseAccessPacket(value)
+	if !ok {
+		return drop.Malformed
+	}
+	if !source.received.AcceptTag(w.Now(), record.Tag) {
+		return drop.SecondCopy
+	}
+	packet, reason := w.classifyPacket(source, record.Data)
 	if reason != drop.None {
 		return reason
 	}
-	_, untagged := wire.CutHedgeTag(record.Packet)
-	packet, reason := w.classifyPacket(source, untagged)
-	if reason != drop.None {
-		return reason
-	}
-	packet.data = record.Packet
+	packet.Tag = record.Tag
 	// A drain may be complete before the edge's next probe would tell it to leave.
 	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
 		w.sendAccessStatus(source)
@@ -63,37 +62,18 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 		return drop.RateLimit
 	}
 	if received&wire.TreatmentSecondCopy != 0 {
-		return w.forwardSecondCopy(source, packet)
+		w.markSecondCopy(source, packet, received)
 	}
 	egress, ok := w.selectEgress(packet)
-	hint := wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: treatment}
-	if w.shouldDivert(source, egress, packet.class) {
-		hint.Treatment |= wire.TreatmentDiverted
-	}
-	if hint.Treatment != received && w.replies.allow(w.Now(), replyKey{replyFlowHint, uint32(source.id), packet.flowLabel}) {
-		w.sendSiteMessage(source.getPeer(), hint, nil)
-	}
-	if received&wire.TreatmentDiverted != 0 {
-		return drop.None
-	}
+	w.correctTreatment(source, packet, received, treatment|w.selectStandbyTreatment(source, egress, packet.class))
 	if !ok {
 		return drop.NotReady
 	}
-	w.counters[stageIngress].add(len(packet.data))
+	w.counters[stageIngress].add(len(packet.Data))
 	if egress.aggregate == nil {
-		if packet.class.Service == wire.ServiceExpedited && w.node.sites.find(packet.destination.ID).isSilent() {
-			w.hedgePacket(egress, nil, packet)
-		}
-		return w.deliverLocally(packet)
+		return w.sendCopies(egress, nil, packet)
 	}
 	return w.admitPacket(egress, packet)
-}
-
-// deliverLocally is for a packet whose ingress is also its egress.
-func (w *worker) deliverLocally(packet *classifiedPacket) drop.Reason {
-	destination := w.node.sites.find(packet.destination.ID)
-	destination.recordIngress(w.node.id)
-	return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.data)
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {
@@ -103,7 +83,7 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 	label := w.flow.Label(source.id)
 	switch decision := w.decisions.Classify(w.config.policy, source.id, &w.flow, label); decision.Verdict {
 	case policy.Forward:
-		return classifiedPacket{data: data, flowLabel: label, destination: decision.Destination, class: decision.Class}, drop.None
+		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, destination: decision.Destination, class: decision.Class}, drop.None
 	case policy.NoRoute:
 		w.sendICMPError(source, data, ippacket.NoRoute())
 		return classifiedPacket{}, drop.NoRoute
@@ -120,56 +100,37 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 	}
 	var ok bool
 	if w.scratch, ok = ippacket.AppendICMPError(w.scratch[:0], cause, reason); ok {
-		w.sendSitePacket(source, 0, w.scratch)
+		w.sendSitePacket(source, 0, wire.Packet{Data: w.scratch})
 	}
 }
 
-// stampPacket seals each copy of packet for the egress and sends it along its list.
-func (w *worker) stampPacket(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
+// sendCopy seals one copy of packet for the egress and sends it along segments. An egress without
+// routes is this PoP.
+func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNumber uint8, packet *classifiedPacket) drop.Reason {
+	if egress.aggregate == nil {
+		destination := w.node.sites.find(packet.destination.ID)
+		destination.recordIngress(w.node.id)
+		return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.Packet, copyNumber)
+	}
 	keys := egress.aggregate.egress.peer.CurrentSession()
 	if keys == nil {
 		return drop.NoSession
 	}
 	stamp := wire.Stamp{
 		Epoch:     egress.routes.Table.Epoch,
+		Segments:  segments,
 		FlowLabel: packet.flowLabel,
 		Class:     egress.routes.Class,
 		Kind:      wire.PayloadPacket,
 		Service:   packet.class.Service,
+		Copy:      copyNumber,
 	}
-	payloadID, reason := keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)), drop.UnknownPoP
-	if packet.isSecondCopy {
-		stamp.Copy = 1
-		stamp.Segments, _ = w.node.tracker.SelectHedge(w.Now(), egress.routes, chosen, packet.silentPoP)
-		return w.sealCopy(&stamp, keys, payloadID, packet)
-	}
-	if stamp.Service == wire.ServiceExpedited && w.isRouteSilent(&chosen.Copies[0], packet) {
-		w.hedgePacket(egress, chosen, packet)
-	}
-	copyCount := packet.class.Copies
-	if tag, _ := wire.CutHedgeTag(packet.data); tag != 0 { // Its second copy is under way.
-		copyCount = 1
-	}
-	for copyNumber, candidate := range chosen.Copies[:copyCount] {
-		stamp.Segments, stamp.Copy = candidate.Segments, uint8(copyNumber)
-		copyReason := w.sealCopy(&stamp, keys, payloadID, packet)
-		if reason = max(reason, copyReason); copyReason != drop.None { // drop.None is the greatest.
-			continue
-		}
-		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target, stamp.Service); isDue {
-			w.sendRequest(candidate.Segments, stamp.Service, probe)
-		}
-	}
-	return reason
-}
-
-func (w *worker) sealCopy(stamp *wire.Stamp, keys *session.Session, payloadID wire.PayloadID, packet *classifiedPacket) drop.Reason {
-	header, payload, reason := w.beginRouted(stamp, wire.DestinationSize+len(packet.data)+wire.TagSize)
+	header, payload, reason := w.beginRouted(&stamp, wire.DestinationSize+packet.Size()+wire.TagSize)
 	if header != nil {
 		binary.BigEndian.PutUint32(payload, uint32(packet.destination.Tenant))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
-		copy(payload[wire.DestinationSize:], packet.data)
-		header.SetPayloadID(payloadID)
+		packet.Encode(payload[wire.DestinationSize:])
+		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))
 		w.EndSealedRecord(keys)
 	}
 	return reason

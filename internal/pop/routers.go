@@ -22,7 +22,6 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 		return nil
 	}
 	if attached := h.sites.find(site.ID); attached != nil && attached.tunnel != nil {
-		attached.hedges.Start(h.mesh.Now()) // The router may be back from its other PoP.
 		return attached.tunnel
 	}
 	if !slices.Contains(site.PoPs, h.id) {
@@ -35,7 +34,6 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 		return nil
 	}
 	attached.tunnel = tunnel
-	attached.hedges.Start(h.mesh.Now())
 	h.attachSite(attached, site)
 	return tunnel
 }
@@ -98,14 +96,10 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 	return w.forwardPacket(source, &packet, getTreatment(packet.class.Service, packet.class.Copies))
 }
 
-// sendSitePacket sends a valid IP packet, which may have a hedge tag, to the site's edge or router.
-func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet []byte) drop.Reason {
+// sendSitePacket sends a valid IP packet to the site's edge or router.
+func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) drop.Reason {
 	if site.tunnel != nil {
-		untagged, reason := site.hedges.AcceptPacket(w.Now(), packet)
-		if reason != drop.None {
-			return reason
-		}
-		return w.sendRouterPacket(site, untagged)
+		return w.sendRouterPacket(site, packet.Data)
 	}
 	w.SendPacket(site.getPeer(), treatment, packet)
 	return drop.None

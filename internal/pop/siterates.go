@@ -28,14 +28,14 @@ func (s *attachedSite) configureRates(site *policy.Site) {
 // packet must be dropped, because it is bulk already or no such class exists.
 func (w *worker) applySiteRate(source *attachedSite, packet *classifiedPacket) bool {
 	bucket := (*source.rates.Load())[packet.class.ID]
-	if bucket == nil || bucket.AddBytes(w.Now(), len(packet.data), siteBurst) {
+	if bucket == nil || bucket.AddBytes(w.Now(), len(packet.Data), siteBurst) {
 		return true
 	}
 	if packet.class.Service == wire.ServiceBulk || w.config.bulkClass == nil {
 		return false
 	}
 	packet.class = w.config.bulkClass
-	w.demotedCounter.add(len(packet.data))
+	w.demotedCounter.add(len(packet.Data))
 	return w.applySiteRate(source, packet)
 }
 

@@ -1,6 +1,8 @@
 package pop
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -8,6 +10,7 @@ import (
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -19,8 +22,9 @@ type attachedSite struct {
 	edges        [wire.MaxEdges]mesh.UplinkSet
 	tunnel       *wireguard.Tunnel
 	lastPacketAt atomic.Int64
-	// hedges is for a router. An edge has its own.
-	hedges mesh.HedgeFilter
+	// received eliminates copies of the packets from the site, and delivered of those to it.
+	received  redundancy.Eliminator
+	delivered *redundancy.Eliminator
 	// assignment is the document that the edge is fetching.
 	assignment atomic.Pointer[encodedAssignment]
 	rates      atomic.Pointer[siteRates]
@@ -54,6 +58,8 @@ func (s *attachedSite) getPublicKey() session.PublicKey {
 // Node.configMutex, so thousands of sites can attach at once in linear time.
 type siteTable struct {
 	buckets [4096]atomic.Pointer[[]*attachedSite]
+	// delivered lasts until a site is deleted, so that an edge that replaces another gets no packet again.
+	delivered map[wire.SiteID]*redundancy.Eliminator
 }
 
 func (t *siteTable) getBucket(id wire.SiteID) *atomic.Pointer[[]*attachedSite] {
@@ -77,6 +83,11 @@ func (t *siteTable) find(id wire.SiteID) *attachedSite {
 }
 
 func (t *siteTable) add(site *attachedSite) {
+	if t.delivered == nil {
+		t.delivered = map[wire.SiteID]*redundancy.Eliminator{}
+	}
+	site.delivered = cmp.Or(t.delivered[site.id], &redundancy.Eliminator{})
+	t.delivered[site.id] = site.delivered
 	t.getBucket(site.id).Store(new(append(slices.Clone(t.listBucket(site.id)), site)))
 }
 
@@ -118,6 +129,8 @@ func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
 
 func (n *Node) detachSite(attached *attachedSite) {
 	n.sites.remove(attached)
+	configured := n.snapshot.Load().policy
+	maps.DeleteFunc(n.sites.delivered, func(id wire.SiteID, _ *redundancy.Eliminator) bool { return configured.Site(id) == nil })
 	if attached.tunnel != nil {
 		attached.tunnel.Close()
 	}

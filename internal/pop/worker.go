@@ -96,7 +96,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 	case *attachedSite:
 		switch recordType {
 		case wire.RecordPacket:
-			return w.handleSitePacket(sender, peer, value)
+			return w.handleSitePacket(sender, value)
 		case wire.RecordMessage:
 			return w.handleAssignmentRequest(sender, peer, value)
 		}

@@ -61,14 +61,14 @@ func (s *Session) ReserveCounters(header *wire.Header, count int) {
 func (s *Session) SealDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) {
 	header.Encode(datagram)
 	associated, sealed := scratch.splitDatagram(protection, datagram)
-	s.outbound.getKey(uint8(header.Provider), header.Lane).seal(scratch.nonce.encode(0, header.Counter), associated, sealed)
+	s.outbound.getKey(uint8(header.Provider), header.Lane).seal(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 
 // VerifyDatagram authenticates datagram, whose parsed header is given, and decrypts it in place.
 // It takes no lock, and does not detect a replay.
 func (s *Session) VerifyDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) bool {
 	associated, sealed := scratch.splitDatagram(protection, datagram)
-	return s.inbound.getKey(uint8(header.Provider), header.Lane).open(scratch.nonce.encode(0, header.Counter), associated, sealed)
+	return s.inbound.getKey(uint8(header.Provider), header.Lane).open(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 
 // AcceptDatagram rejects a replay of a datagram that VerifyDatagram has passed. missingCount is

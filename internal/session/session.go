@@ -84,8 +84,7 @@ func (k *laneKey) takeCounters(count int) uint64 {
 // nonce is a buffer for one AES-GCM nonce.
 type nonce [12]byte
 
-func (n *nonce) encode(copyNumber uint8, counter uint64) []byte {
-	n[3] = copyNumber
+func (n *nonce) encode(counter uint64) []byte {
 	binary.BigEndian.PutUint64(n[4:], counter)
 	return n[:]
 }
@@ -111,27 +110,26 @@ func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
 	return missingCount, nil
 }
 
-// NewPayloadID returns the ID for all copies of one packet. Only the owner of lane may call it.
+// NewPayloadID returns an unused ID. Only the owner of lane may call it.
 func (s *Session) NewPayloadID(lane wire.Lane) wire.PayloadID {
 	key := s.outbound.getKey(payloadPurpose, lane)
 	return wire.PayloadID{Counter: key.takeCounters(1), Key: uint8(s.Remote.Index), Lane: lane}
 }
 
 // SealPayload encrypts payload in place, bound to header, which must have its wire.PayloadID. The
-// last wire.TagSize bytes of payload receive the tag. An ID must be used once per copy number.
+// last wire.TagSize bytes of payload receive the tag. An ID must be used only once.
 func (s *Session) SealPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) {
 	id := header.PayloadID()
-	s.outbound.getKey(payloadPurpose, id.Lane).seal(scratch.nonce.encode(header.Copy(), id.Counter), header.ImmutableBytes(), payload)
+	s.outbound.getKey(payloadPurpose, id.Lane).seal(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
 }
 
 // VerifyPayload authenticates payload and decrypts it in place. It does not detect a replay.
 func (s *Session) VerifyPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) bool {
 	id := header.PayloadID()
-	return s.inbound.getKey(payloadPurpose, id.Lane).open(scratch.nonce.encode(header.Copy(), id.Counter), header.ImmutableBytes(), payload)
+	return s.inbound.getKey(payloadPurpose, id.Lane).open(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
 }
 
-// AcceptPayload follows VerifyPayload. Both copies of a packet have one ID, so the later one fails
-// with ErrReplayed.
+// AcceptPayload follows VerifyPayload. It returns ErrReplayed for an ID that it has seen.
 func (s *Session) AcceptPayload(id wire.PayloadID) error {
 	_, err := s.inbound.getKey(payloadPurpose, id.Lane).acceptCounter(id.Counter)
 	return err

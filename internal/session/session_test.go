@@ -98,14 +98,13 @@ func TestEveryPathLaneAndDirectionHasItsOwnKey(t *testing.T) {
 
 func TestPayloadIsBoundToItsRouteAndDeliveredOnce(t *testing.T) {
 	ingress, egress := establishSessions(t)
-	id := ingress.NewPayloadID(1)
 	var headers [2]wire.RouteHeader
 	var payloads [2][]byte
 	for number := range headers {
 		stamp := wire.Stamp{Epoch: 7, Segments: wire.NewSegmentList(1, 2, 3), Copy: uint8(number)}
 		headers[number] = stamp.Encode(make([]byte, wire.MaxRouteHeaderSize))
 		payloads[number] = slices.Concat(plaintext, make([]byte, wire.TagSize))
-		headers[number].SetPayloadID(id)
+		headers[number].SetPayloadID(ingress.NewPayloadID(1))
 		ingress.SealPayload(headers[number], payloads[number], new(Scratch))
 		headers[number].AdvanceIndex()
 	}
@@ -116,11 +115,12 @@ func TestPayloadIsBoundToItsRouteAndDeliveredOnce(t *testing.T) {
 		require.False(t, egress.VerifyPayload(headers[0], bytes.Clone(payloads[0]), new(Scratch)), "offset %d", offset)
 		immutable[offset] ^= 2
 	}
-	for number, expected := range []error{nil, ErrReplayed} {
+	for number := range headers {
 		header, payload := headers[1-number], payloads[1-number]
 		require.True(t, egress.VerifyPayload(header, payload, new(Scratch)))
 		assert.Equal(t, plaintext, payload[:len(plaintext)])
-		assert.ErrorIs(t, egress.AcceptPayload(header.PayloadID()), expected)
+		require.NoError(t, egress.AcceptPayload(header.PayloadID()))
+		assert.ErrorIs(t, egress.AcceptPayload(header.PayloadID()), ErrReplayed)
 	}
 }
 

@@ -1,46 +1,106 @@
 package wire
 
-// Treatment says how a customer packet crosses the access link. It is the first byte of a
-// RecordPacket. An edge holds no policy: its PoP corrects a wrong treatment with a FlowHint.
+import "encoding/binary"
+
+const (
+	// SequenceTagSize is the size of the tag before each copy of a replicated packet.
+	SequenceTagSize = 12
+	// MaxTaggedPacketSize is the size of the largest customer packet with a tag.
+	MaxTaggedPacketSize = SequenceTagSize + MaxPacketSize
+	// MaxStreamID is the highest SequenceTag.Stream.
+	MaxStreamID = divergentFlag - 1
+
+	// sequenceTagMarker is where an IP packet has its version, so other packets need no flag.
+	sequenceTagMarker = 0xf << 60
+	divergentFlag     = 1 << 59
+)
+
+// SequenceTag is the same in all copies of one customer packet. The zero value is no tag.
+type SequenceTag struct {
+	// Stream is random, and identifies the counter that Number comes from.
+	Stream uint64
+	Number uint32
+	// IsDivergent means that the copies may leave the backbone at different machines, so that only
+	// the destination's edge sees them all.
+	IsDivergent bool
+}
+
+// IsSet is false for a packet that has no other copy.
+func (t SequenceTag) IsSet() bool { return t.Stream != 0 }
+
+// Packet is a customer's IP packet with its optional tag, as access links and route payloads carry it.
+type Packet struct {
+	Tag  SequenceTag
+	Data []byte
+}
+
+// Size returns the encoded size.
+func (p *Packet) Size() int {
+	if p.Tag.IsSet() {
+		return SequenceTagSize + len(p.Data)
+	}
+	return len(p.Data)
+}
+
+// Encode writes the first Size bytes of value.
+func (p *Packet) Encode(value []byte) {
+	if p.Tag.IsSet() {
+		word := sequenceTagMarker | p.Tag.Stream
+		if p.Tag.IsDivergent {
+			word |= divergentFlag
+		}
+		binary.BigEndian.PutUint64(value, word)
+		binary.BigEndian.PutUint32(value[8:], p.Tag.Number)
+		value = value[SequenceTagSize:]
+	}
+	copy(value, p.Data)
+}
+
+// ParsePacket is the inverse of Encode. The result aliases value.
+func ParsePacket(value []byte) (_ Packet, ok bool) {
+	if len(value) <= SequenceTagSize || value[0] < sequenceTagMarker>>56 {
+		return Packet{Data: value}, len(value) > 0 && len(value) <= MaxPacketSize
+	}
+	word := binary.BigEndian.Uint64(value)
+	tag := SequenceTag{word & MaxStreamID, binary.BigEndian.Uint32(value[8:]), word&divergentFlag != 0}
+	return Packet{tag, value[SequenceTagSize:]}, tag.IsSet() && len(value) <= MaxTaggedPacketSize
+}
+
+// Treatment says how a customer packet crosses the access link. An edge holds no policy: its PoP
+// corrects a wrong treatment with a FlowHint.
 type Treatment uint8
 
 // Treatment flags.
 const (
 	TreatmentExpedited Treatment = 1 << iota
-	// TreatmentDuplicated packets travel on two providers and carry a 48-bit sequence number.
+	// TreatmentDuplicated packets belong to a class with two copies, and travel on two providers.
 	TreatmentDuplicated
-	// TreatmentDiverted packets are forwarded by the site's standby PoP. The active PoP gets a copy
-	// with this flag, which it only checks.
+	// TreatmentHedged packets have a second copy, which goes to the site's standby PoP.
+	TreatmentHedged
+	// TreatmentDiverted packets go to the standby PoP. The active one gets a second copy, so that
+	// it can end the diversion.
 	TreatmentDiverted
-	// TreatmentSecondCopy marks what an edge sends to its standby PoP while the active one is silent.
+	// TreatmentSecondCopy marks the second of two copies that an edge sends to different machines.
+	// It is never hinted.
 	TreatmentSecondCopy
-)
 
-// HeaderSize returns the number of bytes before the packet in a RecordPacket.
-func (t Treatment) HeaderSize() int {
-	if t&TreatmentDuplicated != 0 {
-		return 7
-	}
-	return 1
-}
+	// StandbyTreatments are those that involve the standby PoP.
+	StandbyTreatments = TreatmentHedged | TreatmentDiverted
+)
 
 // AccessPacket is the value of a RecordPacket.
 type AccessPacket struct {
 	Treatment Treatment
-	Sequence  uint64
-	Packet    []byte
+	Packet
 }
 
 // Size returns the encoded size.
-func (p AccessPacket) Size() int { return p.Treatment.HeaderSize() + len(p.Packet) }
+func (p *AccessPacket) Size() int { return 1 + p.Packet.Size() }
 
 // Encode writes the first Size bytes of value.
-func (p AccessPacket) Encode(value []byte) {
+func (p *AccessPacket) Encode(value []byte) {
 	value[0] = byte(p.Treatment)
-	if p.Treatment&TreatmentDuplicated != 0 {
-		putUint48(value[1:], p.Sequence)
-	}
-	copy(value[p.Treatment.HeaderSize():], p.Packet)
+	p.Packet.Encode(value[1:])
 }
 
 // ParseAccessPacket decodes the value of a RecordPacket. The result aliases value.
@@ -48,15 +108,6 @@ func ParseAccessPacket(value []byte) (AccessPacket, bool) {
 	if len(value) == 0 {
 		return AccessPacket{}, false
 	}
-	parsed := AccessPacket{Treatment: Treatment(value[0])}
-	packetSize := len(value) - parsed.Treatment.HeaderSize()
-	if packetSize <= 0 {
-		return AccessPacket{}, false
-	}
-	if parsed.Treatment&TreatmentDuplicated != 0 {
-		parsed.Sequence = getUint48(value[1:])
-	}
-	parsed.Packet = value[len(value)-packetSize:]
-	_, packet := CutHedgeTag(parsed.Packet)
-	return parsed, len(packet) <= MaxPacketSize
+	packet, ok := ParsePacket(value[1:])
+	return AccessPacket{Treatment(value[0]), packet}, ok
 }

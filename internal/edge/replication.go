@@ -1,0 +1,29 @@
+package edge
+
+import (
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// sendCopies sends packet to the active PoP, and a copy to the standby one if the flow is hedged or diverted.
+func (s *sender) sendCopies(active *uplink, treatment wire.Treatment, packet wire.Packet) {
+	standbyTreatment := treatment
+	if treatment&wire.TreatmentExpedited != 0 && active.getPeer().Selection().IsUnresponsive() {
+		standbyTreatment |= wire.TreatmentHedged
+	}
+	if standbyTreatment&wire.StandbyTreatments == 0 {
+		s.SendPacket(active.getPeer(), treatment, packet)
+		return
+	}
+	if standby := s.node.standby.Load(); standby != nil && standby != active && standby.getPeer().Selection().State() > health.Suspect {
+		if treatment&wire.TreatmentDiverted != 0 {
+			standbyTreatment, treatment = treatment&^wire.StandbyTreatments, treatment|wire.TreatmentSecondCopy
+		} else {
+			standbyTreatment |= wire.TreatmentSecondCopy
+		}
+		s.TagPacket(&packet)
+		packet.Tag.IsDivergent = true
+		s.SendPacket(standby.getPeer(), standbyTreatment, packet)
+	}
+	s.SendPacket(active.getPeer(), treatment, packet)
+}

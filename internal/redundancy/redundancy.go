@@ -1,0 +1,117 @@
+// Package redundancy is packet replication and elimination as in DetNet (RFC 8655).
+//
+// The first node that replicates a customer packet gives it a wire.SequenceTag from a Sequencer, and
+// all copies keep that tag. Wherever copies meet, an Eliminator passes the first and drops the others.
+package redundancy
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+	"time"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// MaxCopyLag bounds the time between the copies of a packet: a stall, and a difference in delay.
+	// It matters only after an Eliminator has lost its state.
+	MaxCopyLag = 2 * time.Second
+
+	// These bound one generation of an Eliminator's tables, and its memory to about 6 MiB.
+	maxBlockCount, maxStreamCount = 1 << 14, 1 << 16
+	blockSize                     = 64
+)
+
+// Sequencer numbers the packets that one goroutine replicates.
+type Sequencer struct{ last wire.SequenceTag }
+
+// NewSequencer returns a Sequencer whose stream ID is derived from randomBits.
+func NewSequencer(randomBits uint64) Sequencer {
+	return Sequencer{wire.SequenceTag{Stream: randomBits%wire.MaxStreamID + 1}}
+}
+
+// TagPacket gives packet the next tag, unless it has one.
+func (s *Sequencer) TagPacket(packet *wire.Packet) {
+	if packet.Tag.IsSet() {
+		return
+	}
+	if s.last.Number++; s.last.Number == 0 {
+		*s = NewSequencer(s.last.Stream)
+	}
+	packet.Tag = s.last
+}
+
+// block is blockSize consecutive sequence numbers of one stream.
+type block struct{ stream, index uint64 }
+
+// Eliminator passes the first copy of each packet. Edges choose their own tags, so an Eliminator
+// must serve one site only. It is safe for concurrent use, and the zero value is ready.
+//
+// It keeps a bitmap for each recent block. Of an evicted block it keeps the highest number, and
+// drops all of that stream up to it. So a copy that is very late is dropped, never repeated.
+type Eliminator struct {
+	mutex sync.Mutex
+	// Element 0 of each table is the current generation, and element 1 the previous one.
+	blocks [2]map[block]uint64
+	// floors holds the lowest number of each stream that is above all evicted ones.
+	floors           [2]map[uint64]uint64
+	quarantineEndsAt time.Duration
+}
+
+// StartQuarantine notes that another Eliminator may have delivered to the site until now. For
+// MaxCopyLag, no packet passes whose copies took different PoPs.
+func (e *Eliminator) StartQuarantine(now time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.quarantineEndsAt = now + MaxCopyLag
+}
+
+// AcceptTag records tag, and reports whether it is new or not set.
+func (e *Eliminator) AcceptTag(now time.Duration, tag wire.SequenceTag) bool {
+	return !tag.IsSet() || e.addTag(now, tag)
+}
+
+func (e *Eliminator) addTag(now time.Duration, tag wire.SequenceTag) (isNew bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if tag.IsDivergent && now < e.quarantineEndsAt {
+		return false
+	}
+	key, bit := block{tag.Stream, uint64(tag.Number / blockSize)}, uint64(1)<<(tag.Number%blockSize)
+	bitmap, isCurrent := e.blocks[0][key]
+	if !isCurrent {
+		bitmap = e.blocks[1][key]
+		if floor, start := e.getFloor(key.stream), key.index*blockSize; floor > start {
+			bitmap |= ^(math.MaxUint64 << (floor - start))
+		}
+		if e.blocks[0] == nil || len(e.blocks[0]) == maxBlockCount {
+			e.evictBlocks()
+		}
+	}
+	e.blocks[0][key] = bitmap | bit
+	return bitmap&bit == 0
+}
+
+func (e *Eliminator) getFloor(stream uint64) uint64 {
+	return max(e.floors[0][stream], e.floors[1][stream])
+}
+
+func (e *Eliminator) evictBlocks() {
+	for key, bitmap := range e.blocks[1] {
+		floor := max(e.getFloor(key.stream), key.index*blockSize+uint64(bits.Len64(bitmap)))
+		if e.floors[0] == nil || len(e.floors[0]) == maxStreamCount {
+			startGeneration(&e.floors)
+		}
+		e.floors[0][key.stream] = floor
+	}
+	startGeneration(&e.blocks)
+}
+
+// startGeneration reuses the memory of the previous generation.
+func startGeneration[Key comparable](table *[2]map[Key]uint64) {
+	table[0], table[1] = table[1], table[0]
+	if clear(table[0]); table[0] == nil {
+		table[0] = map[Key]uint64{}
+	}
+}
