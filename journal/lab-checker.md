@@ -44,7 +44,8 @@ does not fit on that result. The full-scale benchmark takes 5.2 s for all checks
 - Attributing a loss by send time charges the packets in flight at a crash to the stable period before it. They are
   attributed by expected arrival.
 - A controller that refuses every write loses none. A stable period with a majority must acknowledge one.
-- A flat 5 s for a PoP to install a revision would not test a `delete_sites` that lasts 5 s. It is 2 s unless a fault is recent.
+- A flat 5 s for a PoP to install a revision would not test a `delete_sites` that lasts 5 s. It was 2 s unless a fault was recent,
+  until [lab-exemptions.md](lab-exemptions.md) replaced that rule.
 
 ## Config history
 

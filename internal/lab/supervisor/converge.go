@@ -50,7 +50,7 @@ func describeCount(pendingCount int, description string) string {
 
 // waitForConvergence uses the system's own status only to know when to probe. Delivered packets decide.
 func (l *Lab) waitForConvergence(ctx context.Context) error {
-	for _, wait := range []func(context.Context) error{l.waitForVoters, l.waitForPaths, l.waitForProbes, l.waitForNamespaceSites} {
+	for _, wait := range []func(context.Context) error{l.waitForVoters, l.waitForMembers, l.waitForPaths, l.waitForProbes, l.waitForNamespaceSites} {
 		if err := wait(ctx); err != nil {
 			return err
 		}
@@ -70,6 +70,22 @@ func (l *Lab) waitForVoters(ctx context.Context) error {
 			}
 			return describeCount(pendingCount, "replicas to be voters in the view of "+n.name), nil
 		})
+	})
+}
+
+// waitForMembers keeps a scenario from failing the only member of a PoP that carries traffic yet.
+func (l *Lab) waitForMembers(ctx context.Context) error {
+	return l.waitUntil(ctx, func() (string, error) {
+		status, err := l.getNetworkStatus(ctx, "")
+		pendingCount := 0
+		for _, pop := range status.GetPops() {
+			for _, member := range pop.GetMembers() {
+				if member.GetState() != vasterlinev1.MemberStatus_ACTIVE {
+					pendingCount++
+				}
+			}
+		}
+		return describeCount(pendingCount, "members to be active"), err
 	})
 }
 

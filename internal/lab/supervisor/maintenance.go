@@ -92,21 +92,29 @@ func (d *drain) setActive(ctx context.Context, isActive bool) error {
 	return err
 }
 
+// describeProgress returns "" once the controller calls the PoP or member safe to stop.
+func (d *drain) describeProgress(ctx context.Context) string {
+	popName, index, isMember := vasterlinev1.ParseNodeName(d.name)
+	status, err := d.lab.getNetworkStatus(ctx, popName)
+	if len(status.GetPops()) == 0 {
+		return fmt.Sprintf("the status of pop %s: %v", popName, err)
+	}
+	pop := status.GetPops()[0]
+	progress, packetRate := pop.GetDrain(), pop.GetCustomerPacketsPerSecond()
+	for _, member := range pop.GetMembers() {
+		if isMember && member.GetIndex() == index {
+			progress, packetRate = member.GetDrain(), member.GetCustomerPacketsPerSecond()
+		}
+	}
+	if progress.GetSafeToStop() {
+		return ""
+	}
+	return fmt.Sprintf("pop %s to drain: %d routes, %d packets/s", d.name, progress.GetRouteCount(), packetRate)
+}
+
 func (d *drain) restartWhenSafe(ctx context.Context) error {
 	l := d.lab
-	err := l.waitUntil(ctx, func() (string, error) {
-		status, err := l.getNetworkStatus(ctx, l.pops[d.members[0].index].name)
-		if len(status.GetPops()) == 0 {
-			return fmt.Sprintf("the status of pop %s: %v", d.name, err), nil
-		}
-		pop := status.GetPops()[0]
-		if pop.GetDrain().GetSafeToStop() {
-			return "", nil
-		}
-		return fmt.Sprintf("pop %s to drain: %d routes, %d packets/s",
-			d.name, pop.GetDrain().GetRouteCount(), pop.GetCustomerPacketsPerSecond()), nil
-	})
-	if err != nil {
+	if err := l.waitUntil(ctx, func() (string, error) { return d.describeProgress(ctx), nil }); err != nil {
 		return err
 	}
 	l.printEvent("restart pop %s, which is drained", d.name)
