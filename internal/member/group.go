@@ -1,0 +1,133 @@
+// Package member chooses among the machines of a PoP. It performs no I/O.
+//
+// Every member has a session with every edge of the PoP and with every member of the other PoPs, so any
+// member can handle any packet. A sender chooses alone, and two senders that disagree lose nothing.
+package member
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// Group is what one node knows of the members of one PoP. It is safe for concurrent use, and the
+// zero value has no members.
+type Group struct {
+	view atomic.Pointer[View]
+
+	mutex           sync.Mutex
+	joined, drained wire.MemberSet
+	// reported holds the members that another node has reported as unusable, until their next status.
+	reported wire.MemberSet
+	// unconfirmed holds the members without a status since the link to lastFailed failed. The whole PoP may have.
+	unconfirmed wire.MemberSet
+	lastFailed  wire.MemberIndex
+	states      [wire.MaxMembers]health.State
+	statuses    [wire.MaxMembers]wire.MemberStatus
+}
+
+var emptyView View
+
+// GetView returns the current choice. The pointer changes only with the content.
+func (g *Group) GetView() *View {
+	if view := g.view.Load(); view != nil {
+		return view
+	}
+	return &emptyView
+}
+
+// Configure replaces the set of members.
+func (g *Group) Configure(joined, drained wire.MemberSet) {
+	g.update(func() {
+		for index := range (g.joined &^ joined).All {
+			g.states[index], g.statuses[index] = health.Down, wire.MemberStatus{}
+		}
+		g.joined, g.drained = joined, drained
+	})
+}
+
+// SetState records the state of the link to a member, and returns the members whose links must be checked now.
+func (g *Group) SetState(index wire.MemberIndex, state health.State) (toCheck wire.MemberSet) {
+	g.update(func() {
+		if view := g.GetView(); state <= health.Suspect && view.Working.Contains(index) && view.Eligible.Contains(index) {
+			toCheck = view.Working &^ (1 << index) &^ g.unconfirmed
+			g.unconfirmed, g.lastFailed = g.joined, index
+		}
+		g.states[index] = state
+	})
+	return toCheck
+}
+
+// SetStatus records what a member has just announced, and returns the members whose links must be checked now.
+// Members that lose the LAN report each other, so a report holds only until its subject answers.
+func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toCheck wire.MemberSet) {
+	g.update(func() {
+		toCheck = status.Unreachable &^ g.statuses[index].Unreachable & g.GetView().Working
+		if status.Weight == 0 { // It may have just started, and not have reached the others yet.
+			toCheck = 0
+		}
+		g.reported = (g.reported | toCheck) &^ (1 << index)
+		g.unconfirmed &^= 1 << index
+		g.statuses[index] = status
+	})
+	return toCheck
+}
+
+// RecordNotice takes the eligible members from a node that is nearer to the PoP.
+func (g *Group) RecordNotice(eligible wire.MemberSet) {
+	g.update(func() { g.reported = g.joined &^ eligible })
+}
+
+// GetStatus returns the last status of a member.
+func (g *Group) GetStatus(index wire.MemberIndex) wire.MemberStatus {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.statuses[index]
+}
+
+func (g *Group) update(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	change()
+	if view := g.buildView(); view != *g.GetView() {
+		g.view.Store(new(view))
+	}
+}
+
+func (g *Group) buildView() (view View) {
+	var weighted, claiming wire.MemberSet
+	for index := range g.joined.All {
+		status := &g.statuses[index]
+		if status.Weight > 0 {
+			weighted.Add(index)
+		}
+		if status.IsDesignated {
+			claiming.Add(index)
+		}
+		view.inverseWeights[index] = 1 / float32(max(status.Weight, 1))
+		if g.states[index] > health.Suspect {
+			view.Working.Add(index)
+		}
+	}
+	view.Joined = g.joined
+	// Loss and hold-downs are not criteria: members share their paths, and an idle link has seen neither.
+	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, weighted, ^g.drained)
+	view.Designated = applyPreferences(view.Eligible, claiming).First()
+	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()
+	if g.unconfirmed.Contains(view.Representative) && g.joined.Contains(g.lastFailed) {
+		view.Representative = g.lastFailed
+	}
+	return view
+}
+
+// applyPreferences intersects candidates with each of preferences in turn, unless that would leave none.
+func applyPreferences(candidates wire.MemberSet, preferences ...wire.MemberSet) wire.MemberSet {
+	for _, preferred := range preferences {
+		if candidates&preferred != 0 {
+			candidates &= preferred
+		}
+	}
+	return candidates
+}
