@@ -27,6 +27,10 @@ version=$("$native_binary" version | cut -d ' ' -f 2)
 for role in controller pop edge; do
   sed "s/@ROLE@/$role/g" packaging/systemd/{service,"$role"}.in | install_text "usr/lib/systemd/system/vasterline-$role.service"
 done
+# The guard is enabled by the package itself, so that an upgraded edge has it too. It runs only on a joined edge.
+install_text usr/lib/systemd/system/vasterline-edge-guard.service <packaging/systemd/vasterline-edge-guard.service
+install -d "$root/usr/lib/systemd/system/sysinit.target.wants"
+ln -s ../vasterline-edge-guard.service "$root/usr/lib/systemd/system/sysinit.target.wants"
 install -d "$root"/{DEBIAN,etc/vasterline,usr/bin,usr/share/doc/vasterline}
 install packaging/debian/{postinst,prerm} "$root/DEBIAN"
 cp -r --no-preserve=mode README.md CHANGELOG.md docs packaging/examples "$root/usr/share/doc/vasterline"

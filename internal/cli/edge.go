@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"strings"
 
@@ -40,6 +41,44 @@ func newEdgeCommand() *cobra.Command {
 		config.LANRoutes = append(config.LANRoutes, nodeconfig.LANRoute{Prefix: prefix, Via: gateway})
 		return nil
 	})
+	addUplink := func(isMetered bool) func(string) error {
+		return func(text string) error {
+			for name := range strings.SplitSeq(text, ",") {
+				uplink := nodeconfig.Uplink{Metered: isMetered}
+				if uplink.Address.UnmarshalText([]byte(name)) != nil {
+					uplink.Interface = name
+				}
+				config.Uplinks = append(config.Uplinks, uplink)
+			}
+			return nil
+		}
+	}
+	flags.Func("uplink", "Internet connection, as `INTERFACE` or local IP address; repeatable", addUplink(false))
+	flags.Func("metered-uplink", "backup that carries traffic only while no other uplink works, as `INTERFACE` or local IP address", addUplink(true))
+	guard := newEdgeHostCommand("guard", "Make the tenant's prefixes unreachable until the edge runs; for boot scripts",
+		func(_ *cobra.Command, _ string, config *nodeconfig.Edge) error { return daemon.GuardEdge(config) })
+	erase := newEdgeHostCommand("erase", "Remove the routes, rules, key and configuration file of a stopped edge",
+		func(command *cobra.Command, configPath string, config *nodeconfig.Edge) error {
+			if err := daemon.EraseEdge(command.OutOrStdout(), configPath, config); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "Erased the edge. Packets for the tenant's prefixes now follow the host's own routes.")
+			return nil
+		})
 	return newCommandGroup("edge", "Join and run the agent at a customer site",
-		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge))
+		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge), guard, erase)
+}
+
+// newEdgeHostCommand returns a command that acts on this host's edge, without the controller.
+func newEdgeHostCommand(name, summary string, run func(command *cobra.Command, configPath string, config *nodeconfig.Edge) error) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	configPath := addConfigFlag(command, "edge")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var config nodeconfig.Edge
+		if err := nodeconfig.Read(*configPath, &config); err != nil {
+			return exitError{err, 2}
+		}
+		return run(command, *configPath, &config)
+	}
+	return command
 }

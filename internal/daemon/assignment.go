@@ -3,13 +3,16 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/statefile"
 )
@@ -35,15 +38,16 @@ func loadLatestAssignment(config nodeconfig.Common) (*vasterlinev1.Assignment, e
 
 // assignmentInstaller installs and stores an edge's latest assignment, outside the forwarding path.
 type assignmentInstaller struct {
-	config    *nodeconfig.Edge
-	setRoutes func([]netip.Prefix) error
-	logger    *slog.Logger
-	latest    atomic.Pointer[vasterlinev1.Assignment]
-	changed   chan struct{}
+	config        *nodeconfig.Edge
+	known         *knownPrefixes
+	submitRouting func(*hostroute.Config)
+	logger        *slog.Logger
+	latest        atomic.Pointer[vasterlinev1.Assignment]
+	changed       chan struct{}
 }
 
-func newAssignmentInstaller(config *nodeconfig.Edge, setRoutes func([]netip.Prefix) error, logger *slog.Logger) *assignmentInstaller {
-	return &assignmentInstaller{config: config, setRoutes: setRoutes, logger: logger, changed: make(chan struct{}, 1)}
+func newAssignmentInstaller(config *nodeconfig.Edge, known *knownPrefixes, submitRouting func(*hostroute.Config), logger *slog.Logger) *assignmentInstaller {
+	return &assignmentInstaller{config: config, known: known, submitRouting: submitRouting, logger: logger, changed: make(chan struct{}, 1)}
 }
 
 func (i *assignmentInstaller) submitAssignment(assignment *vasterlinev1.Assignment) {
@@ -64,46 +68,58 @@ func (i *assignmentInstaller) installAssignments(ctx context.Context) {
 			return
 		}
 		assignment := i.latest.Load()
-		if err := errors.Join(i.installRoutes(assignment), saveAssignment(i.config.DataDirectory, assignment)); err != nil {
+		routing, err := buildRouting(i.config, assignment, i.known)
+		i.submitRouting(routing)
+		if err := errors.Join(err, i.known.savePrefixes(), saveAssignment(i.config.DataDirectory, assignment)); err != nil {
 			i.logger.Error("cannot install or store the assignment; retrying", "revision", assignment.Revision, "error", err)
 			retry = time.After(installRetryInterval)
 		}
 	}
 }
 
-// installRoutes leaves the addresses of the PoPs out of the routes when the device and the UDP
-// socket share a namespace. A route such as 0.0.0.0/0 would otherwise send the tunnel into itself.
-func (i *assignmentInstaller) installRoutes(assignment *vasterlinev1.Assignment) error {
-	var excluded []netip.Addr
-	for _, pop := range assignment.Pops {
-		for _, port := range pop.Ports {
-			if address, err := netip.ParseAddrPort(port.Address); err == nil && i.config.TUN.NetworkNamespace == "" {
-				excluded = append(excluded, address.Addr())
-			}
+// buildRouting adds the prefixes of assignment to known. With an error, the result lacks the invalid ones.
+func buildRouting(config *nodeconfig.Edge, assignment *vasterlinev1.Assignment, known *knownPrefixes) (*hostroute.Config, error) {
+	sitePrefixes, siteErr := parsePrefixes(assignment.Prefixes)
+	remotePrefixes, remoteErr := parsePrefixes(assignment.Routes)
+	known.addPrefixes(slices.Concat(sitePrefixes, remotePrefixes)...)
+	routing := &hostroute.Config{
+		DeviceName: config.TUN.Name, Addresses: config.TUN.Addresses, LANRoutes: config.LANRoutes,
+		SitePrefixes: sitePrefixes, RemotePrefixes: remotePrefixes, KnownPrefixes: slices.Collect(maps.Keys(known.prefixes)),
+	}
+	if config.TUN.NetworkNamespace == "" { // Otherwise the uplinks are in another namespace.
+		routing.PoPAddresses = listPoPAddresses(assignment)
+		for _, uplink := range config.Uplinks {
+			routing.UplinkNames = append(routing.UplinkNames, uplink.Interface)
 		}
 	}
-	var routes []netip.Prefix
-	for _, text := range assignment.Routes {
-		prefix, err := netip.ParsePrefix(text)
-		if err != nil {
-			return err
-		}
-		routes = appendWithoutAddresses(routes, prefix.Masked(), excluded)
-	}
-	return i.setRoutes(routes)
+	return routing, errors.Join(siteErr, remoteErr)
 }
 
-// appendWithoutAddresses appends the fewest prefixes that cover prefix except the excluded addresses.
-func appendWithoutAddresses(routes []netip.Prefix, prefix netip.Prefix, excluded []netip.Addr) []netip.Prefix {
-	if !slices.ContainsFunc(excluded, prefix.Contains) {
-		return append(routes, prefix)
+func parsePrefixes(texts []string) (prefixes []netip.Prefix, lastErr error) {
+	for _, text := range texts {
+		if prefix, err := netip.ParsePrefix(text); err == nil {
+			prefixes = append(prefixes, prefix.Masked())
+		} else {
+			lastErr = fmt.Errorf("%s: %w", assignmentFile, err)
+		}
 	}
-	if prefix.IsSingleIP() {
-		return routes
+	return prefixes, lastErr
+}
+
+func listPoPAddresses(assignment *vasterlinev1.Assignment) (addresses []netip.Addr) {
+	var texts []string
+	for _, pop := range assignment.Pops {
+		for _, port := range pop.Ports {
+			texts = append(texts, port.Address)
+		}
+		for _, member := range pop.Members {
+			texts = append(texts, member.Addresses...)
+		}
 	}
-	upperBytes := prefix.Addr().AsSlice()
-	upperBytes[prefix.Bits()/8] |= 0x80 >> (prefix.Bits() % 8)
-	upper, _ := netip.AddrFromSlice(upperBytes)
-	routes = appendWithoutAddresses(routes, netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1), excluded)
-	return appendWithoutAddresses(routes, netip.PrefixFrom(upper, prefix.Bits()+1), excluded)
+	for _, text := range texts {
+		if address, err := netip.ParseAddrPort(text); err == nil {
+			addresses = append(addresses, address.Addr().Unmap())
+		}
+	}
+	return addresses
 }

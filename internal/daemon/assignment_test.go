@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -13,36 +12,48 @@ import (
 	"github.com/stretchr/testify/require"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
-func TestInstallerExcludesPoPAddressesAndRetries(t *testing.T) {
+func TestInstallerRemembersWithdrawnPrefixesAndRetries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := &nodeconfig.Edge{Common: nodeconfig.Common{DataDirectory: t.TempDir()}}
-		calls, results := make(chan []netip.Prefix), make(chan error)
-		installer := newAssignmentInstaller(config, func(routes []netip.Prefix) error {
-			calls <- routes
-			return <-results
-		}, slog.New(slog.DiscardHandler))
+		config := &nodeconfig.Edge{Common: nodeconfig.Common{DataDirectory: filepath.Join(t.TempDir(), "data"), CredentialsDirectory: t.TempDir()}}
+		require.NoError(t, os.WriteFile(config.DataDirectory, nil, 0o600))
+		known, err := loadKnownPrefixes(config.CredentialsDirectory)
+		require.NoError(t, err)
+		routings := make(chan *hostroute.Config)
+		installer := newAssignmentInstaller(config, known, func(routing *hostroute.Config) { routings <- routing }, slog.New(slog.DiscardHandler))
 		go installer.installAssignments(t.Context())
+		installer.submitAssignment(&vasterlinev1.Assignment{Routes: []string{"10.7.0.0/16", "0.0.0.0/0"}})
+		<-routings
 		installer.submitAssignment(&vasterlinev1.Assignment{
 			Revision: 5,
-			Routes:   []string{"192.0.2.0/29", "2001:db8::/32"},
 			Pops:     []*vasterlinev1.PopEndpoint{{Ports: []*vasterlinev1.PortEndpoint{{Address: "192.0.2.5:7401"}}}},
 		})
-		var expected []netip.Prefix
-		for _, text := range []string{"192.0.2.0/30", "192.0.2.4/32", "192.0.2.6/31", "2001:db8::/32"} {
-			expected = append(expected, netip.MustParsePrefix(text))
+		expected := &hostroute.Config{
+			KnownPrefixes: []netip.Prefix{netip.MustParsePrefix("10.7.0.0/16")}, PoPAddresses: []netip.Addr{netip.MustParseAddr("192.0.2.5")},
 		}
-		for _, result := range []error{errors.New("no buffer space"), nil} {
-			assert.Equal(t, expected, <-calls)
-			results <- result
-		}
+		assert.Equal(t, expected, <-routings)
+		synctest.Wait()
+		require.NoError(t, os.Remove(config.DataDirectory))
+		assert.Equal(t, expected, <-routings)
 		synctest.Wait()
 		stored, err := loadLatestAssignment(config.Common)
 		require.NoError(t, err)
 		assert.EqualValues(t, 5, stored.Revision)
+		reloaded, err := loadKnownPrefixes(config.CredentialsDirectory)
+		require.NoError(t, err)
+		assert.Equal(t, known, reloaded)
 	})
+}
+
+func TestEditedKnownPrefixesKeepValidLines(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, knownPrefixesFile), []byte("\ufeff10.1.0.0/16\r\n\r\n10.2\r\n FD00::/48"), 0o600))
+	known, err := loadKnownPrefixes(directory)
+	require.ErrorContains(t, err, `known-prefixes:3: expected a prefix such as 10.1.0.0/16, found "10.2"`)
+	assert.Len(t, known.prefixes, 2)
 }
 
 func TestDamagedAssignmentFallsBackToJoin(t *testing.T) {

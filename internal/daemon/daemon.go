@@ -37,17 +37,26 @@ type process struct {
 	registry *prometheus.Registry
 }
 
-// runProcess calls start while it holds the lock of the node's identity.
-func runProcess(config nodeconfig.Common, logOutput io.Writer, start func(*process) error) error {
+// lockIdentity returns a lock that lasts until its Close. Two processes with one identity would replace each other's sessions.
+func lockIdentity(config nodeconfig.Common) (io.Closer, error) {
 	directory, err := os.Open(config.CredentialsDirectory)
 	if err != nil {
-		return fmt.Errorf("credentials_directory, which init or join creates: %w", err)
+		return nil, fmt.Errorf("credentials_directory, which init or join creates: %w", err)
 	}
-	defer directory.Close()
-	// Two processes with one identity would replace each other's sessions.
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another process uses credentials_directory %s: %w", config.CredentialsDirectory, err)
+		directory.Close()
+		return nil, fmt.Errorf("another process uses credentials_directory %s: %w", config.CredentialsDirectory, err)
 	}
+	return directory, nil
+}
+
+// runProcess calls start while it holds the lock of the node's identity.
+func runProcess(config nodeconfig.Common, logOutput io.Writer, start func(*process) error) error {
+	lock, err := lockIdentity(config)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/edge"
+	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/tun"
@@ -28,7 +31,7 @@ func JoinEdge(ctx context.Context, tokenText, configPath string, config *nodecon
 	if err != nil {
 		return err
 	}
-	delays, err := measureCandidatePoPs(ctx, token)
+	delays, err := measureCandidatePoPs(ctx, token, listUplinks(config))
 	if err != nil {
 		return err
 	}
@@ -53,6 +56,11 @@ func DescribeEdge(output io.Writer, config *nodeconfig.Edge) error {
 		names = append(names, pop.Name)
 	}
 	fmt.Fprintf(output, "The site has the PoPs %s and the prefixes %s.\n", strings.Join(names, ", "), strings.Join(assignment.Prefixes, ", "))
+	for _, uplink := range config.Uplinks {
+		if _, err := net.InterfaceByName(uplink.Interface); uplink.Interface != "" && err != nil {
+			fmt.Fprintf(output, "Warning: the uplink %q is not an interface of this host. The edge uses it when it appears.\n", uplink.Interface)
+		}
+	}
 	sources := slices.Clone(config.TUN.Addresses)
 	for _, route := range config.LANRoutes {
 		sources = append(sources, route.Prefix)
@@ -68,12 +76,12 @@ func DescribeEdge(output io.Writer, config *nodeconfig.Edge) error {
 	return nil
 }
 
-func measureCandidatePoPs(ctx context.Context, token *vasterlinev1.JoinToken) (microsecondsByPoP map[uint32]uint32, err error) {
+func measureCandidatePoPs(ctx context.Context, token *vasterlinev1.JoinToken, uplinks []edge.Uplink) (microsecondsByPoP map[uint32]uint32, err error) {
 	candidates, err := client.ListJoinPops(ctx, token)
 	if err != nil || len(candidates) == 0 {
 		return nil, err
 	}
-	delays, err := edge.MeasurePoPs(ctx, udpio.Listen, candidates)
+	delays, err := edge.MeasurePoPs(ctx, udpio.Listen, candidates, uplinks...)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +106,11 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		if err != nil {
 			return err
 		}
+		known, knownErr := loadKnownPrefixes(config.CredentialsDirectory)
+		routing, routingErr := buildRouting(config, assignment, known)
+		if err := errors.Join(knownErr, routingErr); err != nil {
+			return err
+		}
 		device, err := tun.Open(tun.Options{
 			Name: config.TUN.Name, QueueCount: config.TUN.Queues, Namespace: config.TUN.NetworkNamespace, DisableOffload: config.DisableOffload,
 		})
@@ -105,29 +118,42 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 			return err
 		}
 		defer device.Close()
-		if err := configureDevice(device, config); err != nil {
+		reconciler, err := hostroute.Open(config.TUN.NetworkNamespace, routing)
+		if err != nil {
 			return err
 		}
-		installer := newAssignmentInstaller(config, device.SetRoutes, p.logger)
+		defer reconciler.Close()
+		installer := newAssignmentInstaller(config, known, reconciler.SubmitConfig, p.logger)
 		installer.submitAssignment(assignment)
 		forwarder, err := edge.New(edge.Options{
 			PrivateKey: noiseKey, Assignment: assignment, OnAssignment: installer.submitAssignment, FetchRoutes: true,
-			Queues: device.Queues(), Uplinks: []edge.Uplink{{Address: config.Listen}},
+			Queues: device.Queues(), Uplinks: listUplinks(config), SocketMark: hostroute.TunnelMark,
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})
 		if err != nil {
 			return err
 		}
 		p.registry.MustRegister(forwarder)
-		return p.runNode(ctx, forwarder, installer.installAssignments)
+		return p.runNode(ctx, routedEdge{forwarder, reconciler}, installer.installAssignments, func(ctx context.Context) { reconciler.Run(ctx, p.logger) })
 	})
 }
 
-func configureDevice(device *tun.Device, config *nodeconfig.Edge) error {
-	for _, route := range config.LANRoutes {
-		if err := device.AddGatewayRoute(route.Prefix, route.Via); err != nil {
-			return fmt.Errorf("lan_routes: %w", err)
-		}
+// routedEdge is an edge with the routes of its host.
+type routedEdge struct {
+	*edge.Node
+	reconciler *hostroute.Reconciler
+}
+
+func (e routedEdge) IsReady() bool { return e.Node.IsReady() && e.reconciler.GetError() == nil }
+
+func listUplinks(config *nodeconfig.Edge) (uplinks []edge.Uplink) {
+	if len(config.Uplinks) == 0 {
+		return []edge.Uplink{{Name: "default", Address: config.Listen}}
 	}
-	return device.SetAddresses(config.TUN.Addresses)
+	for _, uplink := range config.Uplinks {
+		uplinks = append(uplinks, edge.Uplink{
+			Name: uplink.String(), Address: netip.AddrPortFrom(uplink.Address, 0), Interface: uplink.Interface, IsMetered: uplink.Metered,
+		})
+	}
+	return uplinks
 }

@@ -36,7 +36,7 @@ type download struct {
 // requestChunks asks each PoP with a new digest for its next chunks, and returns when to ask again.
 func (r *receiver) requestChunks() time.Duration {
 	next := link.Never
-	for _, source := range r.uplinks {
+	for _, source := range r.pops {
 		state := &source.download
 		if state.announcedDigest == state.fetchedDigest || source.getPeer().Selection().State() == health.Down {
 			state.chunks = nil
@@ -57,7 +57,7 @@ func (r *receiver) requestChunks() time.Duration {
 	return next
 }
 
-func (r *receiver) handleChunk(source *uplink, chunk wire.AssignmentChunk, data []byte) drop.Reason {
+func (r *receiver) handleChunk(source *popLink, chunk wire.AssignmentChunk, data []byte) drop.Reason {
 	state := &source.download
 	if state.chunks == nil || !state.chunks.AddChunk(r.Now(), chunk.ChunkHeader, data) {
 		return drop.None // The answer to a repeated request.

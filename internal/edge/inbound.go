@@ -24,15 +24,15 @@ type receiver struct {
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
 	// that announced it shows a new digest.
 	moveEndsAt time.Duration
-	// uplinks holds the assigned PoPs, primary first, and then those that are being retired.
-	uplinks []*uplink
-	// unconfirmed is the uplink that becomes active at its next answer, or nil.
-	unconfirmed *uplink
+	// pops holds the assigned PoPs, primary first, and then those that are being retired.
+	pops []*popLink
+	// unconfirmed is the PoP that becomes active at its next answer, or nil.
+	unconfirmed *popLink
 }
 
 // HandleRecord implements mesh.Handler.
 func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
-	sender := peer.Owner.(*uplink)
+	sender := peer.Owner.(*popLink)
 	switch recordType {
 	case wire.RecordPacket:
 		return r.handlePacket(value)
@@ -41,7 +41,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 			sender.isReady.Store(status.Ready)
 			sender.statusAt = r.Now()
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
-			r.selectUplink()
+			r.selectPoP()
 			return drop.None
 		}
 	case wire.RecordMessage:
@@ -76,7 +76,10 @@ func (r *receiver) writePacket(packet []byte) {
 }
 
 // HandleLinkChange implements mesh.Handler.
-func (r *receiver) HandleLinkChange(*mesh.Peer) { r.selectUplink() }
+func (r *receiver) HandleLinkChange(peer *mesh.Peer) {
+	peer.Owner.(*popLink).peers.RankPeers()
+	r.selectPoP()
+}
 
 // FinishBatch implements mesh.Handler.
 func (r *receiver) FinishBatch() time.Duration {
@@ -90,5 +93,5 @@ func (r *receiver) FinishBatch() time.Duration {
 		r.node.receivedCount.Add(r.writtenCount)
 		r.writtenCount = 0
 	}
-	return min(r.retireUplinks(), r.requestChunks())
+	return min(r.retirePoPs(), r.requestChunks())
 }

@@ -3,7 +3,6 @@ package edge
 import (
 	"context"
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -23,19 +22,23 @@ type echoRequest struct {
 	sentAt time.Time
 }
 
-// MeasurePoPs returns the least round trip to each PoP that answers. It needs no identity, so a
-// site can measure before it joins.
-func MeasurePoPs(ctx context.Context, listen udpio.ListenFunc, pops []*vasterlinev1.PopEndpoint) (map[wire.PoPID]time.Duration, error) {
-	conns, err := listen(udpio.Options{Addresses: []netip.AddrPort{{}}, WorkerCount: 1, DisableOffload: true})
+// MeasurePoPs returns the least round trip to each PoP that answers, on any of uplinks. It needs no
+// identity, so a site can measure before it joins.
+func MeasurePoPs(ctx context.Context, listen udpio.ListenFunc, pops []*vasterlinev1.PopEndpoint, uplinks ...Uplink) (map[wire.PoPID]time.Duration, error) {
+	if len(uplinks) == 0 {
+		uplinks = []Uplink{{}}
+	}
+	conn, err := listenOnUplinks(listen, uplinks, udpio.Options{DisableOffload: true})
 	if err != nil {
 		return nil, err
 	}
-	conn := conns[0]
 	defer conn.Close()
 	requests, roundTrips := map[uint64]echoRequest{}, map[wire.PoPID]time.Duration{}
 	for range echoRoundCount {
 		for _, endpoint := range pops {
-			sendEchoRequests(conn, endpoint, requests)
+			for index := range uplinks {
+				sendEchoRequests(conn, index, endpoint, requests)
+			}
 		}
 		for end := time.Now().Add(echoRoundDuration); time.Now().Before(end) && ctx.Err() == nil; {
 			messages, err := conn.Receive(max(time.Until(end), 0))
@@ -55,12 +58,12 @@ func MeasurePoPs(ctx context.Context, listen udpio.ListenFunc, pops []*vasterlin
 	return roundTrips, ctx.Err()
 }
 
-func sendEchoRequests(conn udpio.Conn, endpoint *vasterlinev1.PopEndpoint, requests map[uint64]echoRequest) {
+func sendEchoRequests(conn udpio.Conn, uplinkIndex int, endpoint *vasterlinev1.PopEndpoint, requests map[uint64]echoRequest) {
 	publicKey, config, _ := mesh.ParseEndpoint(endpoint)
 	for provider := range config.Providers.All() {
 		token := rand.Uint64()
 		requests[token] = echoRequest{wire.PoPID(endpoint.GetId()), time.Now()}
 		datagram := session.NewEchoRequest(publicKey, token)
-		conn.Send([]udpio.Message{{Data: datagram, SegmentSize: len(datagram), Remote: config.Addresses[provider].Remote}})
+		conn.Send([]udpio.Message{{Data: datagram, SegmentSize: len(datagram), Remote: config.Addresses[provider].Remote, AddressIndex: uplinkIndex}})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/ecdh"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -53,10 +54,11 @@ type Node struct {
 	mesh    *mesh.Node
 	senders []*sender
 	// active is the PoP that outbound packets go to. Inbound packets are accepted from every PoP.
-	active atomic.Pointer[uplink]
+	active atomic.Pointer[popLink]
 	// standby takes the flows that active has diverted. It may be nil.
-	standby    atomic.Pointer[uplink]
-	treatments treatmentTable
+	standby      atomic.Pointer[popLink]
+	treatments   treatmentTable
+	sitePrefixes atomic.Pointer[[]netip.Prefix]
 	// pendingError is an ICMP error for the receiving worker to write to the TUN device.
 	pendingError atomic.Pointer[[]byte]
 	// assignments holds the latest assignment that OnAssignment has not seen.

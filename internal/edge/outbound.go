@@ -74,6 +74,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		s.node.sendTooBig(packet)
 		return drop.TooBig
 	}
+	s.correctICMPSource(packet)
 	s.sendCopies(active, s.node.treatments.byLabel[s.flow.Label(s.node.site)], wire.Packet{Data: packet})
 	return drop.None
 }

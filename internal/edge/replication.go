@@ -6,7 +6,7 @@ import (
 )
 
 // sendCopies sends packet to the active PoP, and a copy to the standby one if the flow is hedged or diverted.
-func (s *sender) sendCopies(active *uplink, treatment wire.Treatment, packet wire.Packet) {
+func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
 	standbyTreatment := treatment
 	if treatment&wire.TreatmentExpedited != 0 && active.getPeer().Selection().IsUnresponsive() {
 		standbyTreatment |= wire.TreatmentHedged

@@ -143,6 +143,7 @@ func (r *Reconciler) Erase() error {
 	if err != nil {
 		return err
 	}
+	installed.addresses = nil // They end with the device.
 	return r.kernel.removeElements(current.device, installed.subtract(state{}))
 }
 

@@ -79,8 +79,9 @@ type PoPPort struct {
 // Edge configures the agent at a customer site.
 type Edge struct {
 	Common `yaml:",inline"`
-	// Listen is the UDP socket. The zero value is an ephemeral port on all addresses.
+	// Listen is the UDP socket of an edge without Uplinks. The zero value is an ephemeral port on all addresses.
 	Listen    netip.AddrPort `yaml:"listen"`
+	Uplinks   []Uplink       `yaml:"uplinks,omitempty"`
 	TUN       TUN            `yaml:"tun"`
 	LANRoutes []LANRoute     `yaml:"lan_routes,omitempty"`
 	DataPlane `yaml:",inline"`

@@ -118,8 +118,7 @@ func (e *Edge) Normalize(baseDirectory string) error {
 	e.TUN.Name = cmp.Or(e.TUN.Name, DefaultDeviceName)
 	e.TUN.Queues = cmp.Or(e.TUN.Queues, 1)
 	err := cmp.Or(e.Common.Normalize(baseDirectory), e.validate(),
-		checkKey(len(e.TUN.Name) <= maxDeviceNameBytes && !strings.ContainsAny(e.TUN.Name, "/:% \t\n"), "tun.name",
-			`expected up to %d bytes without spaces, "/", ":" or "%%", found %q`, maxDeviceNameBytes, e.TUN.Name),
+		checkInterfaceName("tun.name", e.TUN.Name), e.validateUplinks(),
 		checkKey(e.TUN.Queues >= 1 && e.TUN.Queues < wire.MaxWorkers, "tun.queues", "expected 1 to %d, found %d", wire.MaxWorkers-1, e.TUN.Queues))
 	for index, route := range e.LANRoutes {
 		keyPath := fmt.Sprintf("lan_routes.%d.", index)

@@ -34,12 +34,7 @@ type Options struct {
 
 // Device is a Linux TUN device. It disappears, with its addresses and routes, when all its queues
 // are closed or the process ends.
-type Device struct {
-	queues        []Queue
-	netlink       *netlink.Handle
-	link          netlink.Link
-	gatewayRoutes []*netlink.Route
-}
+type Device struct{ queues []Queue }
 
 // Open creates a device and brings it up. It needs CAP_NET_ADMIN.
 func Open(options Options) (*Device, error) {
@@ -55,7 +50,7 @@ func Open(options Options) (*Device, error) {
 	return nil, fmt.Errorf("create TUN device %q: %w", options.Name, err)
 }
 
-func (d *Device) create(options Options) (err error) {
+func (d *Device) create(options Options) error {
 	for queueIndex := range max(options.QueueCount, 1) {
 		queue, err := openQueue(options, queueIndex)
 		if err != nil {
@@ -63,20 +58,18 @@ func (d *Device) create(options Options) (err error) {
 		}
 		d.queues = append(d.queues, queue)
 	}
-	if d.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
-		return err
-	}
-	if d.link, err = d.netlink.LinkByName(options.Name); err != nil {
+	link, err := netlink.LinkByName(options.Name)
+	if err != nil {
 		return err
 	}
 	// Without a link-local address, the kernel sends no router solicitations into the tunnel.
-	if err := d.netlink.LinkSetIP6AddrGenMode(d.link, nl.IN6_ADDR_GEN_MODE_NONE); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
+	if err := netlink.LinkSetIP6AddrGenMode(link, nl.IN6_ADDR_GEN_MODE_NONE); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return err
 	}
 	return errors.Join(
-		d.netlink.LinkSetMTU(d.link, wire.MaxPacketSize),
-		d.netlink.LinkSetTxQLen(d.link, transmitQueueLength),
-		d.netlink.LinkSetUp(d.link),
+		netlink.LinkSetMTU(link, wire.MaxPacketSize),
+		netlink.LinkSetTxQLen(link, transmitQueueLength),
+		netlink.LinkSetUp(link),
 	)
 }
 
@@ -146,23 +139,13 @@ func attachDescriptor(name string, isFirst bool) (int, error) {
 // Queues returns Options.QueueCount queues.
 func (d *Device) Queues() []Queue { return d.queues }
 
-// Close closes the queues that are still open and removes the gateway routes.
+// Close closes the queues that are still open.
 func (d *Device) Close() error {
 	var errs []error
 	for _, queue := range d.queues {
 		if err := queue.Close(); !errors.Is(err, os.ErrClosed) {
 			errs = append(errs, err)
 		}
-	}
-	for _, route := range d.gatewayRoutes {
-		if err := d.netlink.RouteDel(route); !errors.Is(err, unix.ESRCH) {
-			errs = append(errs, err)
-		}
-	}
-	// A closed handle would act on the caller's namespace.
-	d.gatewayRoutes = nil
-	if d.netlink != nil {
-		d.netlink.Close()
 	}
 	return errors.Join(errs...)
 }

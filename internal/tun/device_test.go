@@ -8,14 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/namespace"
@@ -32,20 +31,14 @@ func createNamespace(t testing.TB) string {
 	return created.Path()
 }
 
-func parsePrefixes(texts ...string) (prefixes []netip.Prefix) {
-	for _, text := range texts {
-		prefixes = append(prefixes, netip.MustParsePrefix(text))
-	}
-	return prefixes
-}
-
 func openTestDevice(t testing.TB, options Options) (device *Device, namespacePath string) {
 	options.Name, options.Namespace = "test0", createNamespace(t)
 	device, err := Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, device.Close()) })
-	require.NoError(t, device.SetAddresses(parsePrefixes("10.1.0.1/32", "fd00:1::1/128")))
-	require.NoError(t, device.SetRoutes(parsePrefixes("10.2.0.0/16", "fd00:2::/64")))
+	require.NoError(t, namespace.Run(options.Namespace, exec.Command("sh", "-ec", `
+		ip address add 10.1.0.1/32 dev test0; ip address add fd00:1::1/128 dev test0 nodad
+		ip route add 10.2.0.0/16 dev test0; ip route add fd00:2::/64 dev test0`).Run))
 	return device, options.Namespace
 }
 
@@ -193,41 +186,6 @@ func TestReplyDoesNotMoveFlowToAnotherQueue(t *testing.T) {
 	_, err := socket.Read(make([]byte, 1))
 	require.NoError(t, err)
 	require.Equal(t, expected, findQueueOfFlow())
-}
-
-func TestRoutesAndAddressesAreReconciled(t *testing.T) {
-	device, namespacePath := openTestDevice(t, Options{})
-	lan, err := Open(Options{Name: "lan0", Namespace: namespacePath})
-	require.NoError(t, err)
-	defer lan.Close()
-	require.NoError(t, lan.SetAddresses(parsePrefixes("192.168.0.1/24")))
-	require.NoError(t, lan.SetRoutes(parsePrefixes("10.9.0.0/16")))
-	listRoutes := func() (prefixes []netip.Prefix) {
-		routes, err := lan.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Protocol: unix.RTPROT_STATIC}, netlink.RT_FILTER_PROTOCOL)
-		require.NoError(t, err)
-		for _, route := range routes {
-			prefixes = append(prefixes, convertIPNet(route.Dst))
-		}
-		return prefixes
-	}
-
-	desired := parsePrefixes("10.9.0.0/16", "10.2.0.0/16", "0.0.0.0/0", "::/0", "fd00:3::/48")
-	require.ErrorContains(t, device.SetRoutes(desired), "add route 10.9.0.0/16")
-	require.ElementsMatch(t, desired, listRoutes())
-	require.NoError(t, device.SetRoutes(desired[1:]))
-	require.NoError(t, device.SetRoutes(nil))
-	require.Equal(t, desired[:1], listRoutes())
-
-	require.NoError(t, device.SetAddresses(parsePrefixes("10.5.0.1/32")))
-	addresses, err := device.netlink.AddrList(device.link, netlink.FAMILY_ALL)
-	require.NoError(t, err)
-	require.Len(t, addresses, 1)
-	require.Equal(t, "10.5.0.1/32", addresses[0].IPNet.String())
-
-	require.NoError(t, device.AddGatewayRoute(desired[1], netip.MustParseAddr("192.168.0.2")))
-	require.ElementsMatch(t, desired[:2], listRoutes())
-	require.NoError(t, device.Close())
-	require.Equal(t, desired[:1], listRoutes())
 }
 
 func TestOpenRefusesUsedAndInvalidNames(t *testing.T) {

@@ -20,8 +20,8 @@ const (
 	waitingProbeInterval = 500 * time.Millisecond
 )
 
-// uplink is the edge's link to one PoP.
-type uplink struct {
+// popLink is the edge's link to one PoP.
+type popLink struct {
 	id        uint32
 	name      string
 	peers     mesh.UplinkSet
@@ -36,11 +36,11 @@ type uplink struct {
 }
 
 // getPeer returns the peer on the best uplink.
-func (u *uplink) getPeer() *mesh.Peer { return u.peers.GetBestPeer() }
+func (p *popLink) getPeer() *mesh.Peer { return p.peers.GetBestPeer() }
 
-func (u *uplink) configurePeers() {
-	for _, peer := range u.peers.ListPeers() {
-		config := u.config
+func (p *popLink) configurePeers() {
+	for _, peer := range p.peers.ListPeers() {
+		config := p.config
 		for provider := range config.Addresses {
 			config.Addresses[provider].LocalIndex = int(peer.Uplink().Index)
 		}
@@ -48,16 +48,16 @@ func (u *uplink) configurePeers() {
 	}
 }
 
-// computeScore ranks the uplink. Greater is better.
-func (u *uplink) computeScore() int {
-	quality, score := u.getPeer().Selection().Quality(), 0
+// computeScore ranks the PoP. Greater is better.
+func (p *popLink) computeScore() int {
+	quality, score := p.getPeer().Selection().Quality(), 0
 	for _, criterion := range [...]bool{
 		quality > link.Suspect,
-		u.isReady.Load(),
+		p.isReady.Load(),
 		quality > link.Lossy,
-		u.retireAt == link.Never,
-		!u.isDrained,
-		!u.getPeer().Selection().IsPeerRecovering(),
+		p.retireAt == link.Never,
+		!p.isDrained,
+		!p.getPeer().Selection().IsPeerRecovering(),
 	} {
 		score <<= 1
 		if criterion {
@@ -67,11 +67,11 @@ func (u *uplink) computeScore() int {
 	return score
 }
 
-// confirmSwitch returns the active uplink while it is healthy and best has not just answered. A
+// confirmSwitch returns the active PoP while it is healthy and best has not just answered. A
 // standby whose PoP restarted since the last probe looks healthy, but its session is gone.
-func (r *receiver) confirmSwitch(best *uplink) *uplink {
+func (r *receiver) confirmSwitch(best *popLink) *popLink {
 	active := r.node.active.Load()
-	if active == best || !slices.Contains(r.uplinks, active) || best.statusAt == r.Now() ||
+	if active == best || !slices.Contains(r.pops, active) || best.statusAt == r.Now() ||
 		!active.isReady.Load() || active.getPeer().Selection().Quality() <= link.Lossy {
 		r.unconfirmed = nil
 		return best
@@ -83,9 +83,9 @@ func (r *receiver) confirmSwitch(best *uplink) *uplink {
 	return active
 }
 
-// findBestUplink returns the first of the best uplinks other than excluded, or nil.
-func (r *receiver) findBestUplink(excluded *uplink) (best *uplink) {
-	for _, candidate := range r.uplinks {
+// findBestPoP returns the first of the best PoPs other than excluded, or nil.
+func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
+	for _, candidate := range r.pops {
 		if candidate != excluded && (best == nil || candidate.computeScore() > best.computeScore()) {
 			best = candidate
 		}
@@ -93,15 +93,15 @@ func (r *receiver) findBestUplink(excluded *uplink) (best *uplink) {
 	return best
 }
 
-func (r *receiver) selectUplink() {
-	best := r.confirmSwitch(r.findBestUplink(nil))
-	r.node.standby.Store(r.findBestUplink(best))
+func (r *receiver) selectPoP() {
+	best := r.confirmSwitch(r.findBestPoP(nil))
+	r.node.standby.Store(r.findBestPoP(best))
 	if previous := r.node.active.Swap(best); previous != best && best != nil {
 		r.node.treatments.clearDiversions()
 		r.node.switchCount.Add(1)
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)
 	}
-	for index, current := range r.uplinks {
+	for index, current := range r.pops {
 		interval := standbyProbeInterval
 		if !current.isReady.Load() {
 			interval = waitingProbeInterval
@@ -118,18 +118,19 @@ func (r *receiver) selectUplink() {
 // applyAssignment connects to the assigned PoPs. It keeps the previous ones for a while, because
 // ingress PoPs deliver through them until they know that the new sessions exist.
 func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
-	previous := r.uplinks
+	r.node.setSitePrefixes(assignment.GetPrefixes())
+	previous := r.pops
 	if pops := assignment.GetPops(); len(previous) > 0 && len(pops) > 0 && pops[0].GetId() != previous[0].id {
 		r.moveEndsAt = r.Now() + wire.MoveOverlap
 	}
-	r.assignment, r.uplinks = assignment, nil
+	r.assignment, r.pops = assignment, nil
 	for _, endpoint := range assignment.GetPops() {
 		publicKey, config, hasJoined := mesh.ParseEndpoint(endpoint)
 		if !hasJoined {
 			continue
 		}
-		assigned := &uplink{id: endpoint.GetId(), name: endpoint.GetName()}
-		if index := slices.IndexFunc(previous, func(u *uplink) bool { return u.getPeer().PublicKey() == publicKey }); index >= 0 {
+		assigned := &popLink{id: endpoint.GetId(), name: endpoint.GetName()}
+		if index := slices.IndexFunc(previous, func(p *popLink) bool { return p.getPeer().PublicKey() == publicKey }); index >= 0 {
 			assigned = previous[index]
 			previous = slices.Delete(previous, index, index+1)
 		} else {
@@ -138,7 +139,7 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 			}
 		}
 		assigned.config, assigned.isDrained, assigned.retireAt = config, endpoint.GetDrained(), link.Never
-		r.uplinks = append(r.uplinks, assigned)
+		r.pops = append(r.pops, assigned)
 	}
 	for _, retired := range previous {
 		retired.retireAt = min(retired.retireAt, r.node.mesh.Now()+2*wire.MoveOverlap)
@@ -147,14 +148,14 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 			retired.retireAt = 0
 		}
 	}
-	r.uplinks = append(r.uplinks, previous...)
-	r.selectUplink()
+	r.pops = append(r.pops, previous...)
+	r.selectPoP()
 }
 
-// retireUplinks removes the uplinks whose time is over, and returns when the next one's is.
-func (r *receiver) retireUplinks() time.Duration {
-	next, previousCount := link.Never, len(r.uplinks)
-	r.uplinks = slices.DeleteFunc(r.uplinks, func(current *uplink) bool {
+// retirePoPs removes the PoPs whose time is over, and returns when the next one's is.
+func (r *receiver) retirePoPs() time.Duration {
+	next, previousCount := link.Never, len(r.pops)
+	r.pops = slices.DeleteFunc(r.pops, func(current *popLink) bool {
 		if r.Now() < current.retireAt {
 			next = min(next, current.retireAt)
 			return false
@@ -164,8 +165,8 @@ func (r *receiver) retireUplinks() time.Duration {
 		}
 		return true
 	})
-	if len(r.uplinks) != previousCount {
-		r.selectUplink()
+	if len(r.pops) != previousCount {
+		r.selectPoP()
 	}
 	return next
 }
