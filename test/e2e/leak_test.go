@@ -91,6 +91,8 @@ func (c *cluster) startLANSite(number int, extraPrefixes string) lanSite {
 	s.capture = s.edge.startCapture()
 	c.applyManifest(fmt.Sprintf("sites: [{name: red-%[1]d, tenant: red, prefixes: [10.%[1]d.0.0/16, 'fd00:%[1]d::/48', %s], allow_nested_prefixes: true, pops: [west]}]", number, extraPrefixes))
 	c.enrollNode(s.edge, "edge", s.name, "join --metrics-listen 127.0.0.1:7492 "+c.requireCLI("token join site "+s.name))
+	// The host is an ordinary router until the first start of its edge.
+	s.edge.waitUntil("curl -sf 127.0.0.1:7492/readyz")
 	return s
 }
 
@@ -183,7 +185,7 @@ func TestNoCustomerPacketLeavesByUplink(t *testing.T) {
 }
 
 func TestHubCarriesSiteAndNotHost(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, "curl")
 	hub := c.startLANSite(1, "0.0.0.0/0, '::/0'")
 	hub.edge.requireScript("ip address add 203.0.113.1 dev lo; ip address add 2001:db8:7::1 dev lo")
 	spoke := c.startLANSite(2, "")
@@ -207,7 +209,7 @@ func TestHubCarriesSiteAndNotHost(t *testing.T) {
 }
 
 func TestTCPReachesLANWithSmallerMTU(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, "curl")
 	server, client := c.startLANSite(1, ""), c.startLANSite(2, "")
 	client.edge.requireScript("ip link set lan mtu 1400")
 	for range 2 {
