@@ -1,0 +1,45 @@
+# An edge that fails closed
+
+## The problem
+
+In 0.1.0 the edge put the other sites' prefixes in the main table, through its TUN device. Captures on the uplink showed customer
+packets in clear text in four cases: while the edge was stopped, for a site's address outside its LAN, after `ip route flush dev
+vasterline0`, and with a `::/0` hub, whose metric lost to the host's default route. A `0.0.0.0/0` hub did the opposite: it was split
+around the PoPs' addresses, so its pieces beat the default route and took the host's SSH.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Unreachable routes in the main table | Fixes two cases. One table cannot give a hub's default route to the LAN and the ISP's to the host. |
+| An nftables set that drops on the uplinks | `flush ruleset`, the first line of Debian's firewall file, removes it. It still needs policy routing for hubs. |
+| A persistent TUN device | Halves the routes, but a flush or a link flap opens the leak again. |
+| A VRF for the LAN | Moves the operator's interfaces, and breaks services that listen on them. |
+| Own table with copies of the LAN routes | Before the edge runs nobody copies them, so a broken edge cannot be reached from its LAN. |
+| Own tables around `lookup main suppress_prefixlength` | Chosen. |
+
+Only the last was built. Two simpler orders of it fail on paper. With the main table first, any specific route of the uplink wins: an ISP's
+10.0.0.0/8, a DHCP option 121 route, or a modem's 192.168.1.0/24 that is also another site's LAN. With `throw` routes and no table after
+the main one, a LAN that goes down while the edge is stopped falls through to the default route. Hence three tables.
+
+## Wrong guesses
+
+- "Packets from the uplink's address are the host's own, so they may skip the tenant's table." The kernel repeats a lookup once it has
+  chosen a source, so a host without an IPv6 address in the site would send to the tenant by its ISP. The host's exemptions are by
+  destination instead.
+- "A preferred source on the routes fixes *fragmentation needed*." It needs 50,000 routes rewritten when the address changes, so the device
+  borrows the address instead. Neither helps an edge without an address in its site, so the edge also rewrites the source of such errors.
+- With a hub, that error still took the uplink, because it has no source at lookup time and so looks like the host's traffic. Rules have no
+  ICMP type selector, but the kernel's lookup key keeps type and code where the destination port is, and `dport 768-1023` selects type 3.
+  `TestHubCarriesSiteAndNotHost` depends on it. Matching all of ICMP would have sent the operator's `ping` to the hub.
+- The first capture test saw one packet. It was sent between `join` and the first start. `join` still installs nothing: it also runs
+  where images are built and for devices in other namespaces. The manual states the gap.
+
+## Reconciliation
+
+Each netlink event starts a whole pass: dump, plan, apply the difference. Reading the events would be faster, but the kernel removes IPv4 routes
+of a link without any, and a bulk change overflows the socket. With 50,000 prefixes (100,000 routes) a pass without changes takes 0.27 s, one
+after a link flap 0.94 s, and the first 1.57 s. Two thirds of the time to write a route is inside `sendto`, so batching requests was not built.
+
+Routes and rules have the protocol `kernel`, which systemd-networkd is known to leave alone when it removes foreign state. That, and the
+order of the boot unit, were not tested under a running systemd.
