@@ -13,6 +13,8 @@ const (
 	// The wide jitter spreads the rekeys of thousands of sessions that began together.
 	rekeyInterval = 50 * time.Second
 	rekeyJitter   = 90 * time.Second
+	// sessionLifetime ends a key's use even if every rekey is blocked. It leaves 160 s for retries.
+	sessionLifetime = 5 * time.Minute
 	// sessionRetention is how long a session other than the current one outlives its last use.
 	// It exceeds the longest silence of a standby edge.
 	sessionRetention = 15 * time.Second
@@ -29,6 +31,7 @@ type peerSession struct {
 	peer *Peer
 	// isConfirmed means that the peer is known to hold the keys.
 	isConfirmed bool
+	createdAt   time.Duration
 	confirmedAt time.Duration
 	rekeyAt     time.Duration
 	lastUsedAt  time.Duration
@@ -109,7 +112,7 @@ func (p *Peer) listSessions() []*peerSession {
 }
 
 func (p *Peer) addSession(now time.Duration, added *peerSession) {
-	added.peer, added.lastUsedAt = p, now
+	added.peer, added.createdAt, added.lastUsedAt = p, now, now
 	p.sessions.Store(new(append(slices.Clone(p.listSessions()), added)))
 	table := &p.node.sessions
 	table.update(func() {
@@ -171,14 +174,21 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 	}
 }
 
-// expireSessions removes unused sessions and returns when the next one expires.
+// expireSessions removes old and unused sessions, and returns when the next one expires.
 func (p *Peer) expireSessions(now time.Duration) time.Duration {
 	next, current := link.Never, p.current.Load()
-	p.removeSessions(func(s *peerSession) bool { return s != current && now >= s.lastUsedAt+sessionRetention })
-	for _, remaining := range p.listSessions() {
-		if remaining != current {
-			next = min(next, remaining.lastUsedAt+sessionRetention)
+	getExpiry := func(s *peerSession) time.Duration {
+		if s == current {
+			return s.createdAt + sessionLifetime
 		}
+		return min(s.createdAt+sessionLifetime, s.lastUsedAt+sessionRetention)
+	}
+	if current != nil && now >= getExpiry(current) {
+		p.current.Store(nil)
+	}
+	p.removeSessions(func(s *peerSession) bool { return now >= getExpiry(s) })
+	for _, remaining := range p.listSessions() {
+		next = min(next, getExpiry(remaining))
 	}
 	return next
 }
