@@ -98,7 +98,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 	member := members[max(slices.IndexFunc(members, func(member *vasterlinev1.Member) bool { return !member.Drained }), 0)]
 	port, publicKey := pop.Ports[portIndex], member.Identity.WireguardPublicKey
 	if len(publicKey) == 0 {
-		publicKey = member.Identity.PublicKey
+		return "", fmt.Errorf("pop %q has no WireGuard key; join it again with \"pop join\"", pop.Name)
 	}
 	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, wireguard.MTU, base64.StdEncoding.EncodeToString(publicKey),
 		member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err

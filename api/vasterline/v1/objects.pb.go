@@ -291,7 +291,7 @@ type Identity struct {
 	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// X25519 key of the node's Noise handshakes. Unique in the cluster.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// X25519 key of a PoP's WireGuard tunnels. A PoP without one uses public_key.
+	// X25519 key of a PoP's WireGuard tunnels. A PoP without one serves no WireGuard sites.
 	WireguardPublicKey []byte `protobuf:"bytes,3,opt,name=wireguard_public_key,json=wireguardPublicKey,proto3" json:"wireguard_public_key,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
