@@ -102,7 +102,7 @@ func sendHeader(t *testing.T, pool *Pool, contentLength int) net.Conn {
 	require.ErrorIs(t, http.Serve(&pipeListener{connection: serverEnd}, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		defer ticket.Close()
 		if _, err := ticket.ReadBody(writer, request, 1<<20); err == nil && ticket.AcquireSlots(request.Context(), 2) == nil {
-			_, _ = ticket.WrapWriter(writer).Write(make([]byte, 2<<20))
+			_, _ = ticket.WrapWriter(writer, func(data []byte) int { return len(data) }).Write(make([]byte, 2<<20))
 		}
 	})), net.ErrClosed)
 	fmt.Fprintf(clientEnd, "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n", contentLength)

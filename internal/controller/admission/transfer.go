@@ -17,18 +17,27 @@ const (
 // maxBytes fails with *http.MaxBytesError.
 func (t *Ticket) ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
 	controller := http.NewResponseController(writer)
-	// HTTP/1 discards the rest of the body before it sends an error, so the deadline must stay set then.
 	if err := controller.SetReadDeadline(time.Now().Add(progressTimeout)); err != nil {
 		return nil, err
 	}
 	if request.ContentLength > maxBytes {
+		discardBody(request)
 		return nil, &http.MaxBytesError{Limit: maxBytes}
 	}
 	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(writer, request.Body, maxBytes), &bodyMeter{ticket: t, controller: controller}))
 	if err != nil {
+		discardBody(request)
 		return nil, err
 	}
 	return body, controller.SetReadDeadline(time.Time{})
+}
+
+// discardBody lets an HTTP/1 client that is still sending read the error, instead of a TCP reset.
+func discardBody(request *http.Request) {
+	const maxDiscardedBytes = 64 << 20
+	if request.ProtoMajor == 1 && request.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes) // The request has already failed.
+	}
 }
 
 type bodyMeter struct {
@@ -50,18 +59,21 @@ func (m *bodyMeter) Write(data []byte) (int, error) {
 }
 
 // WrapWriter returns a writer whose Write exchanges the ticket's slots for the bytes that it sends.
-func (t *Ticket) WrapWriter(writer http.ResponseWriter) http.ResponseWriter {
-	return responseWriter{writer, t}
+// estimateBytes returns the memory that the caller of Write holds for data.
+func (t *Ticket) WrapWriter(writer http.ResponseWriter, estimateBytes func(data []byte) int) http.ResponseWriter {
+	return responseWriter{writer, t, estimateBytes}
 }
 
 type responseWriter struct {
 	http.ResponseWriter
-	ticket *Ticket
+	ticket        *Ticket
+	estimateBytes func([]byte) int
 }
 
 func (w responseWriter) Write(data []byte) (writtenCount int, err error) {
-	w.ticket.changeUsage(Resources{Slots: -w.ticket.held.Slots, ResponseBytes: len(data)})
-	defer w.ticket.changeUsage(Resources{ResponseBytes: -len(data)})
+	byteCount := w.estimateBytes(data)
+	w.ticket.changeUsage(Resources{Slots: -w.ticket.held.Slots, ResponseBytes: byteCount})
+	defer w.ticket.changeUsage(Resources{ResponseBytes: -byteCount})
 	defer w.setDeadline(time.Time{})
 	for chunk := range slices.Chunk(data, progressBytes) {
 		w.setDeadline(time.Now().Add(progressTimeout))

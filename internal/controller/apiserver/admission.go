@@ -3,11 +3,13 @@ package apiserver
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -32,7 +34,7 @@ const (
 type tierLimits struct {
 	description     string
 	maxRequestBytes int
-	// maxMessageCount bounds the decoded size: an empty rule has 2 bytes encoded and 288 decoded.
+	// maxMessageCount bounds the decoded size: an empty rule has 2 bytes encoded and over 250 decoded.
 	maxMessageCount int
 	account         admission.Resources
 }
@@ -140,8 +142,21 @@ func (t *tier) serveRequest(accountName string, writer http.ResponseWriter, requ
 	}
 	request = request.WithContext(context.WithValue(request.Context(), ticketKey{}, ticket))
 	request.Body = io.NopCloser(bytes.NewReader(body))
-	t.services.ServeHTTP(ticket.WrapWriter(writer), request)
+	estimateBytes := estimateMessageBytes
+	if strings.HasPrefix(request.URL.Path, "/"+vasterlinev1connect.NetworkServiceName+"/") {
+		estimateBytes = func(data []byte) int { return len(data) } // The proxy writes parts of messages.
+	}
+	t.services.ServeHTTP(ticket.WrapWriter(writer, estimateBytes), request)
 	return nil
+}
+
+// estimateMessageBytes adds the size in a gzip trailer, because Connect keeps the uncompressed
+// message while it writes the compressed one.
+func estimateMessageBytes(message []byte) int {
+	if len(message) > 4 && bytes.HasPrefix(message, []byte("\x1f\x8b")) {
+		return len(message) + int(binary.LittleEndian.Uint32(message[len(message)-4:]))
+	}
+	return len(message)
 }
 
 func countLargeResponseSlots(accountSlots int) int { return accountSlots / 4 }
