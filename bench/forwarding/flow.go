@@ -46,7 +46,7 @@ type flow struct {
 	index, sequence uint32
 	// stamp has no segments if a site sends the flow.
 	stamp                  wire.Stamp
-	destination            wire.SiteID
+	source, destination    wire.SiteID
 	senderIndex, sinkIndex int
 }
 
@@ -73,7 +73,7 @@ func drawFlows(random *rand.Rand) (flows []flow) {
 func drawFlow(random *rand.Rand, index int, class wire.ClassID, source, destination wire.SiteID) flow {
 	service := [...]wire.Service{defaultClass: wire.ServiceStandard, voiceClass: wire.ServiceExpedited, bulkClass: wire.ServiceBulk}[class]
 	drawn := flow{
-		index: uint32(index), destination: destination, senderIndex: getPeerIndex(source), sinkIndex: getPeerIndex(destination),
+		index: uint32(index), source: source, destination: destination, senderIndex: getPeerIndex(source), sinkIndex: getPeerIndex(destination),
 		stamp: wire.Stamp{Epoch: wire.NewEpoch(0, 1, 1), FlowLabel: random.Uint32(), Class: class, Service: service},
 	}
 	if ingress, egress := getSitePoP(source), getSitePoP(destination); ingress != testedPoP {

@@ -77,7 +77,7 @@ func (p *peer) queuePacket(sent *flow, size int) {
 	hop := mesh.Hop{Peer: p.tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
 	value := p.BeginRecord(hop, wire.RecordRouted, len(encoded)+wire.DestinationSize+size+wire.TagSize)
 	header, payload := wire.RouteHeader(value[:copy(value, encoded)]), value[len(encoded):]
-	binary.BigEndian.PutUint32(payload, uint32(getTenant(sent.destination)))
+	binary.BigEndian.PutUint32(payload, uint32(sent.source))
 	binary.BigEndian.PutUint32(payload[4:], uint32(sent.destination))
 	sent.writePacket(payload[wire.DestinationSize:][:size], trialID, sendTime)
 	// A transit PoP never reads the payload, so only one for the egress is sealed.

@@ -93,9 +93,7 @@ func buildSite(id wire.SiteID) *vasterlinev1.Site {
 		Name: getSiteName(id), Id: uint32(id), Tenant: fmt.Sprint("tenant", getTenant(id)),
 		Pops: []string{getPoPName(getSitePoP(id))}, Prefixes: []string{fmt.Sprintf("fd00:%x::/48", id)},
 	}
-	if id <= localSiteCount {
-		site.Identity = buildIdentity(site.Name)
-	}
+	site.Identity = buildIdentity(site.Name)
 	for subnet := range 5 {
 		site.Prefixes = append(site.Prefixes, getSitePrefix(id, subnet).String())
 	}

@@ -109,7 +109,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 			Node: forwarder, TraceFlow: forwarder.TraceFlow, Enrollment: enrollment, Credentials: credentials, Dial: endpoint.Dial, Logger: p.logger,
 			DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory,
 		})
-		p.registry.MustRegister(endpoint, forwarder, controlAgent)
+		p.registry.MustRegister(endpoint, forwarder, controlAgent, forwarder.SpreadConfig(controlAgent, credentials.Verifier()))
 		return p.runNode(ctx, forwarder, controlAgent.Run)
 	})
 }

@@ -31,6 +31,7 @@ const (
 	NoRoute
 	Denied
 	NotReady
+	CatchingUp
 	InvalidSegmentList
 	UnknownPoP
 	SecondCopy
@@ -61,6 +62,7 @@ var reasonNames = [None]string{
 	NoRoute:            "no_route",
 	Denied:             "denied",
 	NotReady:           "not_ready",
+	CatchingUp:         "catching_up",
 	InvalidSegmentList: "invalid_segment_list",
 	UnknownPoP:         "unknown_pop",
 	SecondCopy:         "second_copy",

@@ -1,26 +1,20 @@
 package policy
 
 import (
-	"encoding/binary"
-	"net/netip"
 	"sync/atomic"
 
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// The decisions take 1 MiB, and the owners half of that.
-const (
-	cacheEntryCount = 1 << 14
-	ownerIndexBits  = 14
-)
+// cacheEntryCount takes 1 MiB.
+const cacheEntryCount = 1 << 14
 
 // Cache is one worker's direct-mapped cache of Forward decisions. With hundreds of tenants,
 // Table.Classify mostly waits for memory, and a hit reads a single cache line
 // (journal/policy-lookup.md). The zero value is ready.
 type Cache struct {
 	entries *[cacheEntryCount]cacheEntry
-	owners  *[1 << ownerIndexBits]ownerEntry
 }
 
 // decisionVersions has a number for each group of source sites that changes whenever a decision on
@@ -59,8 +53,9 @@ type cacheEntry struct {
 	protocol, dscp                    uint8
 	fragment                          ippacket.Fragment
 
-	class       wire.ClassID
-	destination *Site
+	isSourceRevoked bool
+	class           wire.ClassID
+	destination     *Site
 }
 
 // Classify returns table.Classify(sourceID, flow), but may omit its Rule. label is
@@ -74,40 +69,14 @@ func (c *Cache) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow
 		entry.sourcePort == flow.SourcePort && entry.destinationPort == flow.DestinationPort &&
 		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.fragment == flow.Fragment &&
 		entry.sourceAddress == flow.Source.As16() && entry.destinationAddress == flow.Destination.As16() {
-		return Decision{Verdict: Forward, Destination: entry.destination, Class: table.classes[entry.class]}
+		return Decision{Verdict: Forward, Destination: entry.destination, Class: table.classes[entry.class], IsSourceRevoked: entry.isSourceRevoked}
 	}
 	decision := table.Classify(sourceID, flow)
 	if decision.Verdict == Forward {
 		*entry = cacheEntry{
 			flow.Source.As16(), flow.Destination.As16(), version, sourceID, flow.SourcePort, flow.DestinationPort,
-			flow.Protocol, flow.DSCP, flow.Fragment, decision.Class.ID, decision.Destination,
+			flow.Protocol, flow.DSCP, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, decision.Destination,
 		}
 	}
 	return decision
-}
-
-// ownerEntry holds arguments for which Table.OwnsAddress is true.
-type ownerEntry struct {
-	address [16]byte
-	version uint64
-	tenant  wire.TenantID
-	site    wire.SiteID
-}
-
-// OwnsAddress returns table.OwnsAddress(tenantID, siteID, address). address is not IPv4-mapped.
-func (c *Cache) OwnsAddress(table *Table, tenantID wire.TenantID, siteID wire.SiteID, address netip.Addr) bool {
-	if c.owners == nil {
-		c.owners = new([1 << ownerIndexBits]ownerEntry)
-	}
-	const goldenRatio = 0x9e3779b97f4a7c15
-	query := ownerEntry{address.As16(), *table.decisionVersions.getSlot(siteID), tenantID, siteID}
-	hash := (binary.BigEndian.Uint64(query.address[:])^uint64(siteID))*goldenRatio ^ binary.BigEndian.Uint64(query.address[8:])
-	entry := &c.owners[hash*goldenRatio>>(64-ownerIndexBits)]
-	if *entry != query || query.version == 0 { // An unused entry has version 0, and a known site has not.
-		if !table.OwnsAddress(tenantID, siteID, address) {
-			return false
-		}
-		*entry = query
-	}
-	return true
 }

@@ -26,6 +26,8 @@ func (v Verdict) String() string {
 // Decision is the result of Classify.
 type Decision struct {
 	Verdict Verdict
+	// IsSourceRevoked is set for Forward if the source site has no key, and so cannot send.
+	IsSourceRevoked bool
 	// Destination is set for Denied and Forward. It may be the source site.
 	Destination *Site
 	// Class is set for Forward.
@@ -68,5 +70,5 @@ func (t *Table) Classify(sourceID wire.SiteID, flow *ippacket.Flow) Decision {
 	if class == nil {
 		return Decision{Verdict: Denied, Destination: destination, Rule: rule}
 	}
-	return Decision{Verdict: Forward, Destination: destination, Class: class, Rule: rule}
+	return Decision{Verdict: Forward, Destination: destination, Class: class, Rule: rule, IsSourceRevoked: source.PublicKey == [32]byte{}}
 }

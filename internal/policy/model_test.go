@@ -228,14 +228,10 @@ func (m *model) checkFlows(t *testing.T, table *Table, coverage map[string]bool)
 		}
 		expected := m.classifyFlow(source, flow)
 		require.Equal(t, expected, convertDecision(table.Classify(wire.SiteID(source.GetId()), flow)))
-		require.Equal(t, owner != nil && owner == source, table.OwnsAddress(wire.TenantID(tenant.Id), wire.SiteID(source.GetId()), flow.Source))
 		coverage[expected.verdict.String()], coverage[fmt.Sprint("word ", expected.ruleIndex/64)] = true, true
 		if sourceID := wire.SiteID(source.GetId()); expected.verdict == Forward {
 			m.cacheChecks = append(m.cacheChecks, func(table *Table) {
 				require.True(t, isCacheCorrect(&m.cache, table, sourceID, flow, flow.Label(sourceID)))
-				for _, id := range []wire.TenantID{wire.TenantID(tenant.Id), wire.TenantID(tenant.Id) + 1} {
-					require.Equal(t, table.OwnsAddress(id, sourceID, flow.Source), m.cache.OwnsAddress(table, id, sourceID, flow.Source))
-				}
 			})
 		}
 	}

@@ -199,7 +199,7 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 	var cache Cache
 	require.Zero(t, testing.AllocsPerRun(10, func() {
 		cache.Classify(table, 1, &flow, 0)
-		require.True(t, table.Classify(1, &flow).Verdict == Forward && table.OwnsAddress(1, 2, flow.Destination) && table.SiteByKey([32]byte{}) == nil)
+		require.True(t, table.Classify(1, &flow).Verdict == Forward && table.SiteByKey([32]byte{}) == nil)
 	}))
 }
 

@@ -105,14 +105,3 @@ func (t *Table) Class(id wire.ClassID) *Class { return t.classes[id] }
 
 // DefaultClass returns the class of packets that match no rule. It is nil in an empty table.
 func (t *Table) DefaultClass() *Class { return t.defaultClass }
-
-// OwnsAddress is the egress check. It reports whether siteID belongs to tenantID and has the
-// tenant's longest prefix that contains address.
-func (t *Table) OwnsAddress(tenantID wire.TenantID, siteID wire.SiteID, address netip.Addr) bool {
-	tenant := t.tenants.get(tenantID)
-	if tenant == nil {
-		return false
-	}
-	owner, found := tenant.routes.Lookup(address)
-	return found && owner.ID == siteID
-}

@@ -7,6 +7,7 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -54,20 +55,35 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	if !ok || !ippacket.Parse(packet.Data, &w.flow) {
 		return drop.MalformedPacket
 	}
-	tenant, siteID := wire.TenantID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
+	sourceID, siteID := wire.SiteID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
 	site := w.node.sites.find(siteID)
-	if reachability := site.getReachability(); reachability != wire.Reachable &&
+	if reachability := w.getSiteReachability(site); reachability != wire.Reachable &&
 		w.replies.allow(w.Now(), replyKey{replySiteNotice, uint32(header.Segment(0).PoP()), uint32(siteID)}) {
 		w.notifyIngress(header, wire.SiteNotice{Site: siteID, Reachability: reachability})
 	} else if site.isSilent() {
 		w.reportSilence(header, wire.Silence{Site: siteID})
 	}
-	// The ingress may hold another revision, so both ends must agree on the owner of the address.
-	if !w.decisions.OwnsAddress(w.config.policy, tenant, siteID, w.flow.Destination) {
-		return drop.WrongDestination
+	if reason := w.checkDelivery(sourceID, siteID, header.FlowLabel()); reason != drop.None {
+		return reason
 	}
 	site.recordIngress(header.Segment(0).PoP())
 	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), packet, header.Copy())
+}
+
+// checkDelivery repeats the decision of the ingress on w.flow, because that PoP may hold an older revision.
+func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32) drop.Reason {
+	if w.node.isCatchingUp(w.Now()) {
+		return drop.CatchingUp
+	}
+	switch decision := w.decisions.Classify(w.config.policy, source, &w.flow, flowLabel); {
+	case decision.Verdict == policy.SpoofedSource || decision.IsSourceRevoked:
+		return drop.SpoofedSource
+	case decision.Verdict == policy.Denied:
+		return drop.Denied
+	case decision.Verdict != policy.Forward || decision.Destination.ID != destination:
+		return drop.WrongDestination
+	}
+	return drop.None
 }
 
 // deliverPacket sends the first copy of packet that arrives to site, which may be nil.

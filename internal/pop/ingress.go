@@ -13,6 +13,7 @@ import (
 type classifiedPacket struct {
 	wire.Packet
 	flowLabel   uint32
+	source      wire.SiteID
 	destination *policy.Site
 	class       *policy.Class
 	// copyNumber is 1 if the edge has sent the first copy to another machine.
@@ -41,15 +42,15 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 	if !source.received.AcceptTag(w.Now(), record.Tag) {
 		return drop.SecondCopy
 	}
+	// A drain may be complete before the edge's next probe would tell it to leave.
+	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
+		w.sendAccessStatus(source)
+	}
 	packet, reason := w.classifyPacket(source, record.Data)
 	if reason != drop.None {
 		return reason
 	}
 	packet.Tag = record.Tag
-	// A drain may be complete before the edge's next probe would tell it to leave.
-	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
-		w.sendAccessStatus(source)
-	}
 	return w.forwardPacket(source, &packet, record.Treatment)
 }
 
@@ -77,13 +78,16 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {
+	if w.node.isCatchingUp(w.Now()) {
+		return classifiedPacket{}, drop.CatchingUp
+	}
 	if !ippacket.Parse(data, &w.flow) {
 		return classifiedPacket{}, drop.MalformedPacket
 	}
 	label := w.flow.Label(source.id)
 	switch decision := w.decisions.Classify(w.config.policy, source.id, &w.flow, label); decision.Verdict {
 	case policy.Forward:
-		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, destination: decision.Destination, class: decision.Class}, drop.None
+		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, source: source.id, destination: decision.Destination, class: decision.Class}, drop.None
 	case policy.NoRoute:
 		w.sendICMPError(source, data, ippacket.NoRoute())
 		return classifiedPacket{}, drop.NoRoute
@@ -127,7 +131,7 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 	}
 	header, payload, reason := w.beginRouted(&stamp, wire.DestinationSize+packet.Size()+wire.TagSize)
 	if header != nil {
-		binary.BigEndian.PutUint32(payload, uint32(packet.destination.Tenant))
+		binary.BigEndian.PutUint32(payload, uint32(packet.source))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
 		packet.Encode(payload[wire.DestinationSize:])
 		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))

@@ -29,7 +29,7 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 	} else if reply, _, ok := wire.ParseMessage[wire.TraceReply](encoded); ok {
 		w.handleTraceReply(sender, reply)
 	} else {
-		return drop.Malformed
+		return w.handleConfigMessage(header, encoded)
 	}
 	return drop.None
 }
@@ -37,7 +37,7 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 	reply := wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, Reachability: wire.Reachable}
 	if probe.Site != 0 {
-		reply.Reachability = w.node.sites.find(probe.Site).getReachability()
+		reply.Reachability = w.getSiteReachability(w.node.sites.find(probe.Site))
 	}
 	if probe.Retry {
 		w.notifyIngress(header, reply)
@@ -105,7 +105,8 @@ func (w *worker) sendReply(segments wire.SegmentList, message wire.Message) {
 	w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited}, message)
 }
 
-func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message) {
+// sendMessage seals message, followed by data, for the last PoP of stamp.
+func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message, data ...byte) {
 	recipient := w.config.findNeighbor(stamp.Segments.Egress())
 	if recipient == nil {
 		return
@@ -114,7 +115,7 @@ func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message) {
 	if keys == nil {
 		return
 	}
-	w.scratch = wire.AppendMessage(w.scratch[:0], message)
+	w.scratch = append(wire.AppendMessage(w.scratch[:0], message), data...)
 	if header, payload, _ := w.beginRouted(stamp, len(w.scratch)+wire.TagSize); header != nil {
 		copy(payload, w.scratch)
 		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))

@@ -22,6 +22,7 @@ import (
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
+	"vasterline.dev/vasterline/internal/pop/spread"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -58,6 +59,8 @@ type Node struct {
 	tracker   *failover.Tracker
 	routers   *wireguard.Server
 	capacity  capacity.Node
+	// exchange is nil without SpreadConfig.
+	exchange *spread.Exchange[*mesh.Peer]
 
 	// configMutex serializes changes to snapshot, routes and sites.
 	configMutex sync.Mutex
@@ -130,6 +133,9 @@ func (n *Node) Run(ctx context.Context) error {
 	updates.Go(func() { n.updateAggregates(ctx) })
 	updates.Go(func() { n.rotateHeartbeats(ctx) })
 	updates.Go(func() { n.runWatchdog(ctx) })
+	if n.exchange != nil {
+		updates.Go(func() { n.exchange.Run(ctx) })
+	}
 	updates.Go(func() {
 		n.routers.Run(ctx)
 		n.closeTunnels()
@@ -158,10 +164,11 @@ func (n *Node) InstallRoutes(table *route.Table) error {
 	return nil
 }
 
-// IsReady reports whether the node has routes and a working backbone. Edges prefer a PoP that does.
+// IsReady reports whether the node has routes, a working backbone and a current configuration.
+// Edges prefer a PoP that does.
 func (n *Node) IsReady() bool { return n.isReadyAt(n.mesh.Now()) }
 
 func (n *Node) isReadyAt(now time.Duration) bool {
 	readyAt := n.backbone.Load().readyAt
-	return n.routes.Load() != nil && readyAt != 0 && now >= readyAt
+	return n.routes.Load() != nil && readyAt != 0 && now >= readyAt && !n.isCatchingUp(now)
 }

@@ -85,6 +85,9 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 	if w.node.sites.find(source.id) != source {
 		return drop.UnknownSession // The site was revoked while the packet was queued.
 	}
+	if w.node.isCatchingUp(w.node.mesh.Now()) { // The packet may have been queued after the batch began.
+		return drop.CatchingUp
+	}
 	if len(data) > wire.MaxPacketSize {
 		w.sendICMPError(source, data, ippacket.TooBig(wireguard.MTU))
 		return drop.TooBig

@@ -79,7 +79,8 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID, assigne
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
 	siteState := w.node.tracker.GetSiteState(w.Now(), id, packet.destination.ID, doubtedAt)
-	isRefuted = siteState == failover.Failed || choice.routes.State <= failover.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, id)
+	isRefuted = siteState == failover.Failed || egress.catchUp.isActive(w.Now()) ||
+		choice.routes.State <= failover.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, id)
 	if !isRefuted {
 		choice.state = min(choice.routes.State, siteState)
 	}

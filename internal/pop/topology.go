@@ -41,6 +41,7 @@ type neighbor struct {
 	aggregates     [256]atomic.Pointer[aggregate]
 	firstAggregate atomic.Pointer[aggregate]
 	capacity       *capacity.Peer
+	catchUp        peerCatchUp
 
 	// These are guarded by Node.backboneMutex.
 	link        failover.Neighbor

@@ -88,10 +88,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 		case wire.RecordLoadFeedback:
 			return w.handleLoadFeedback(sender, value)
 		case wire.RecordStatus:
-			if w.node.tracker.SetReachable(sender.id, value) && w.node.backbone.Load().isMinority {
-				w.node.refreshBackbone()
-			}
-			return drop.None
+			return w.handleBackboneStatus(sender, peer, value)
 		}
 	case *attachedSite:
 		switch recordType {
@@ -141,7 +138,7 @@ func (w *worker) AppendStatus(buffer []byte, peer *mesh.Peer) []byte {
 		w.config = w.node.snapshot.Load()
 		return w.buildAccessStatus(site).Append(buffer)
 	}
-	return append(buffer, w.node.backbone.Load().reachable...)
+	return w.node.appendBackboneStatus(buffer)
 }
 
 // FinishBatch implements mesh.Handler.
@@ -158,5 +155,5 @@ func (w *worker) FinishBatch() time.Duration {
 	if w != w.node.workers[0] {
 		return wakeAt
 	}
-	return min(wakeAt, w.node.capacity.Poll(w.Now(), w), w.node.tracker.NextPollTime().Truncate(link.Tick)+link.Tick)
+	return min(wakeAt, w.pollConfigGate(), w.node.capacity.Poll(w.Now(), w), w.node.tracker.NextPollTime().Truncate(link.Tick)+link.Tick)
 }

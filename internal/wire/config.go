@@ -38,28 +38,40 @@ func (v ConfigVersion) String() string {
 	return fmt.Sprintf("revision %d of generation %d", v.Revision, v.Generation)
 }
 
-const configStatusSize = 13
-
-// ConfigStatus starts a RecordStatus between PoPs. It is the sender's unsigned claim.
+// ConfigStatus is a PoP's unsigned claim of what it holds.
 type ConfigStatus struct {
 	Version ConfigVersion
 	// Digest is the start of the signed digest, or 0 if the sender has no signature to pass on.
 	Digest uint32
 }
 
-// Append appends the encoded status to buffer.
-func (s ConfigStatus) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, s.Version.Generation), s.Version.Revision)
-	return binary.BigEndian.AppendUint32(buffer, s.Digest)
+const backboneStatusSize = 14
+
+// BackboneStatus is the value of a RecordStatus between PoPs.
+type BackboneStatus struct {
+	// IsCatchingUp means that the sender carries transit traffic, but handles no site packet.
+	IsCatchingUp bool
+	Config       ConfigStatus
+	Reachable    PoPSet
 }
 
-// ParseBackboneStatus decodes the value of a RecordStatus between PoPs.
-func ParseBackboneStatus(value []byte) (config ConfigStatus, reachable PoPSet, ok bool) {
-	if len(value) < configStatusSize {
-		return ConfigStatus{}, nil, false
+// Append appends the encoded status to buffer.
+func (s BackboneStatus) Append(buffer []byte) []byte {
+	var flags byte
+	if s.IsCatchingUp {
+		flags = 1
 	}
-	version := ConfigVersion{value[0], binary.BigEndian.Uint64(value[1:])}
-	return ConfigStatus{version, binary.BigEndian.Uint32(value[9:])}, value[configStatusSize:], true
+	buffer = binary.BigEndian.AppendUint64(append(buffer, flags, s.Config.Version.Generation), s.Config.Version.Revision)
+	return append(binary.BigEndian.AppendUint32(buffer, s.Config.Digest), s.Reachable...)
+}
+
+// ParseBackboneStatus decodes the value of a RecordStatus between PoPs. The result aliases value.
+func ParseBackboneStatus(value []byte) (BackboneStatus, bool) {
+	if len(value) < backboneStatusSize {
+		return BackboneStatus{}, false
+	}
+	config := ConfigStatus{ConfigVersion{value[1], binary.BigEndian.Uint64(value[2:])}, binary.BigEndian.Uint32(value[10:])}
+	return BackboneStatus{value[0]&1 != 0, config, value[backboneStatusSize:]}, true
 }
 
 // HashRoute hashes a prefix in canonical form. AccessStatus.RoutesDigest is the sum over a tenant's

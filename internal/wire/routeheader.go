@@ -7,7 +7,7 @@ type PayloadKind uint8
 
 // Payload kinds. Only customer packets are bound to the routes of an epoch.
 const (
-	// PayloadPacket is a sealed tenant, destination site and customer packet.
+	// PayloadPacket is a sealed source site, destination site and customer packet.
 	PayloadPacket PayloadKind = iota
 	// PayloadRequest is a sealed Message from one PoP to another. Like a packet, it causes a notice
 	// where its route is broken.
@@ -45,7 +45,7 @@ const (
 
 	// MaxRouteHeaderSize is the size of a route header with MaxSegments PoPs.
 	MaxRouteHeaderSize = routeSegmentsOffset + 2*MaxSegments
-	// DestinationSize covers the tenant and site IDs that precede a sealed customer packet.
+	// DestinationSize covers the source and destination site IDs that precede a sealed customer packet.
 	DestinationSize = 8
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// PoPSet is a bitmap indexed by PoP ID. Between PoPs, a RecordStatus holds the set of PoPs to
+// PoPSet is a bitmap indexed by PoP ID. Between PoPs, a RecordStatus ends with the set of PoPs to
 // which the sender has a working path.
 type PoPSet []byte
 

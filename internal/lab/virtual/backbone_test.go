@@ -26,7 +26,9 @@ import (
 	"vasterline.dev/vasterline/internal/lab/scenario"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/pop"
+	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -56,9 +58,11 @@ type backbone struct {
 	flows      []*flow
 	// isHeadless cuts every PoP off from the planner.
 	isHeadless atomic.Bool
+	authority  *pki.Authority
+	// config is the last committed revision.
+	config atomic.Pointer[revision.Config]
 
-	mutex    sync.Mutex
-	revision uint64
+	mutex sync.Mutex
 	// fixedObjects are the providers, tenants, classes and policies.
 	fixedObjects []*v1.Object
 }
@@ -68,6 +72,8 @@ type popProcess struct {
 	privateKey *ecdh.PrivateKey
 	stop       func()
 	pause
+	isStopped atomic.Bool
+	store     atomic.Pointer[configStore]
 	// wrapConn may be nil.
 	wrapConn func(workerIndex int, conn udpio.Conn) udpio.Conn
 	// These are guarded by backbone.mutex.
@@ -150,7 +156,11 @@ func (b *backbone) startTask(task func(context.Context) error) (stop func()) {
 
 func (b *backbone) start() {
 	b.createObjects()
-	b.planner.ApplyConfig(b.buildFullUpdate())
+	var err error
+	b.authority, err = pki.NewAuthority()
+	require.NoError(b.t, err)
+	b.config.Store(&revision.Config{})
+	b.commitUpdate(b.buildFullUpdate())
 	b.electLeader()
 	for index := range b.pops {
 		b.startPoP(index)
@@ -249,7 +259,7 @@ func (b *backbone) createObjects() {
 }
 
 func (b *backbone) buildFullUpdate() *v1.ConfigUpdate {
-	update := &v1.ConfigUpdate{Revision: b.revision, Full: true}
+	update := &v1.ConfigUpdate{Full: true}
 	for _, process := range b.pops {
 		update.Put = append(update.Put, v1.NewObject(proto.CloneOf(process.object)))
 	}
@@ -258,17 +268,6 @@ func (b *backbone) buildFullUpdate() *v1.ConfigUpdate {
 	}
 	update.Put = append(update.Put, b.fixedObjects...)
 	return update
-}
-
-// putObjects sends one revision to every PoP, each after its own delay.
-func (b *backbone) putObjects(objects ...*v1.Object) {
-	b.revision++
-	update := proto.CloneOf(&v1.ConfigUpdate{Revision: b.revision, Put: objects})
-	b.planner.ApplyConfig(update)
-	for _, index := range b.random.Perm(len(b.pops)) {
-		time.Sleep(3 * controlDelay / time.Duration(len(b.pops)))
-		require.NoError(b.t, b.pops[index].node.ApplyConfig(update))
-	}
 }
 
 func (b *backbone) publishTables(tables map[wire.PoPID]*route.Table) {
@@ -306,21 +305,23 @@ func (b *backbone) startPoP(index int) {
 		Listen: process.wrapListen(b.wrapBusyListen(index, true)), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)
-	require.NoError(b.t, node.ApplyConfig(b.buildFullUpdate()))
+	b.restoreConfig(process, node)
+	process.isStopped.Store(false)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if process.node = node; process.storedRoutes != nil {
 		require.NoError(b.t, node.InstallRoutes(process.storedRoutes))
 	}
 	stopNode := b.startTask(node.Run)
-	stopReports := b.startTask(func(ctx context.Context) error { return b.sendReports(ctx, index, node) })
+	stopReports := b.startTask(func(ctx context.Context) error { return b.sendReports(ctx, index, process, node) })
 	process.stop = func() {
+		process.isStopped.Store(true)
 		stopNode()
 		stopReports()
 	}
 }
 
-func (b *backbone) sendReports(ctx context.Context, index int, node *pop.Node) error {
+func (b *backbone) sendReports(ctx context.Context, index int, process *popProcess, node *pop.Node) error {
 	for ctxtime.Sleep(ctx, 50*time.Millisecond) == nil {
 		select {
 		case <-ctx.Done():
@@ -330,6 +331,7 @@ func (b *backbone) sendReports(ctx context.Context, index int, node *pop.Node) e
 		}
 		if report := node.BuildReport(); !b.isHeadless.Load() && !b.network.isPartitioned(index) {
 			b.installRoutes(index, nil)
+			b.confirmConfig(process)
 			time.AfterFunc(controlDelay, func() { b.planner.HandleReport(report) })
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -41,6 +42,8 @@ type flow struct {
 	trafficKind
 	source, destination int
 	header              ippacket.Flow
+	// allowedSite, if set, may get the packets instead, as the next owner of the address. They count as lost.
+	allowedSite atomic.Pointer[int]
 
 	mutex sync.Mutex
 	// sendTimes and deliveryTimes are indexed by sequence number. A lost packet has a zero time.
@@ -104,6 +107,9 @@ func (b *backbone) receivePacket(site int, packet []byte) {
 	b.mutex.Lock()
 	received := b.flows[header.SourcePort]
 	b.mutex.Unlock()
+	if allowed := received.allowedSite.Load(); allowed != nil && *allowed == site {
+		return
+	}
 	received.mutex.Lock()
 	defer received.mutex.Unlock()
 	sequence := int(binary.BigEndian.Uint32(packet[header.TransportOffset+ippacket.UDPHeaderSize:]))

@@ -48,10 +48,10 @@ func (e *Exchange[Peer]) IsOpen(now time.Duration) bool { return int64(now) < e.
 
 // PollGate opens or closes the gate, and returns when it must be called again. One forwarding
 // goroutine calls it, so that the gate sees that goroutine's stalls.
-func (e *Exchange[Peer]) PollGate(now time.Duration) (nextPollAt time.Duration, hasOpened bool) {
+func (e *Exchange[Peer]) PollGate(now time.Duration) time.Duration {
 	g := &e.gate
 	if now < g.nextPollAt {
-		return g.nextPollAt, false
+		return g.nextPollAt
 	}
 	const leaseDuration = openPollInterval + maxDelay
 	if g.polledAt == 0 || now >= g.polledAt+leaseDuration {
@@ -70,10 +70,11 @@ func (e *Exchange[Peer]) PollGate(now time.Duration) (nextPollAt time.Duration, 
 	if g.isCatchingUp || isStale && now >= e.proof.startedAt+maxDelay {
 		g.openUntil.Store(0)
 		g.nextPollAt = now + closedPollInterval
-		return g.nextPollAt, false
+	} else {
+		g.openUntil.Store(int64(now + leaseDuration))
+		g.nextPollAt = now + openPollInterval
 	}
-	g.nextPollAt = now + openPollInterval
-	return g.nextPollAt, g.openUntil.Swap(int64(now+leaseDuration)) == 0
+	return g.nextPollAt
 }
 
 // isCurrent needs the leader, because no peer may have a route to it, and half of the peers, because

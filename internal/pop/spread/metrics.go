@@ -16,26 +16,26 @@ func newMetrics() metrics {
 		pullCount: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "vasterline_pop_config_pulls_total",
 			Help: "Attempts to get a later configuration from another PoP.",
-		}, []string{"result"}),
+		}, []string{"outcome"}),
 		conflictCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "vasterline_pop_config_conflicts_total",
 			Help: "Probes that claimed this PoP's revision with another digest.",
 		}),
 	}
-	for _, result := range []string{"ok", "timeout", "rejected"} {
-		m.pullCount.WithLabelValues(result)
+	for _, outcome := range []string{"ok", "timeout", "rejected"} {
+		m.pullCount.WithLabelValues(outcome)
 	}
 	return m
 }
 
 func (m metrics) countPull(err error) {
-	result := "rejected"
+	outcome := "rejected"
 	if err == nil {
-		result = "ok"
+		outcome = "ok"
 	} else if errors.Is(err, errTimeout) {
-		result = "timeout"
+		outcome = "timeout"
 	}
-	m.pullCount.WithLabelValues(result).Inc()
+	m.pullCount.WithLabelValues(outcome).Inc()
 }
 
 // Describe implements prometheus.Collector.

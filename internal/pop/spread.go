@@ -1,0 +1,145 @@
+package pop
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/pop/spread"
+	"vasterline.dev/vasterline/internal/transfer"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// indirectRoundTrip is assumed for a peer without a working direct path.
+const indirectRoundTrip = 300 * time.Millisecond
+
+// SpreadConfig makes the node exchange the revisions of store with its peers, and handle site packets
+// only while they are current. It precedes Run. Without it, the node trusts the last ApplyConfig.
+func (n *Node) SpreadConfig(store spread.Store, verifier pki.Verifier) *spread.Exchange[*mesh.Peer] {
+	n.exchange = spread.New(store, spreadNetwork{n}, verifier, n.logger)
+	return n.exchange
+}
+
+// isCatchingUp reports whether the configuration may be too old for site packets.
+func (n *Node) isCatchingUp(now time.Duration) bool {
+	return n.exchange != nil && !n.exchange.IsOpen(now)
+}
+
+func (w *worker) pollConfigGate() time.Duration {
+	if w.node.exchange == nil {
+		return link.Never
+	}
+	return w.node.exchange.PollGate(w.Now())
+}
+
+// getSiteReachability sends ingress PoPs to the site's other PoP while this one is catching up.
+func (w *worker) getSiteReachability(site *attachedSite) wire.Reachability {
+	if w.node.isCatchingUp(w.Now()) {
+		return wire.Unreachable
+	}
+	return site.getReachability()
+}
+
+// peerCatchUp holds the time until which another PoP is taken to be catching up. It expires, because
+// the status that ends it may not arrive.
+type peerCatchUp struct{ endsAt atomic.Int64 }
+
+func (c *peerCatchUp) recordStatus(now time.Duration, isCatchingUp bool) {
+	var endsAt time.Duration
+	if isCatchingUp {
+		endsAt = now + 2*link.BackboneProbeInterval
+	}
+	c.endsAt.Store(int64(endsAt))
+}
+
+func (c *peerCatchUp) isActive(now time.Duration) bool { return int64(now) < c.endsAt.Load() }
+
+func (n *Node) appendBackboneStatus(buffer []byte) []byte {
+	status := wire.BackboneStatus{IsCatchingUp: n.isCatchingUp(n.mesh.Now()), Reachable: n.backbone.Load().reachable}
+	if n.exchange != nil {
+		status.Config = n.exchange.GetStatus()
+	}
+	return status.Append(buffer)
+}
+
+func (w *worker) handleBackboneStatus(sender *neighbor, peer *mesh.Peer, value []byte) drop.Reason {
+	status, ok := wire.ParseBackboneStatus(value)
+	if !ok {
+		return drop.Malformed
+	}
+	if w.node.exchange != nil {
+		w.node.exchange.HandleStatus(w.Now(), peer, status.Config)
+	}
+	sender.catchUp.recordStatus(w.Now(), status.IsCatchingUp)
+	if w.node.tracker.SetReachable(sender.id, status.Reachable) && w.node.backbone.Load().isMinority {
+		w.node.refreshBackbone()
+	}
+	return drop.None
+}
+
+func (w *worker) handleConfigMessage(header wire.RouteHeader, encoded []byte) drop.Reason {
+	exchange := w.node.exchange
+	if exchange == nil {
+		return drop.Malformed
+	}
+	if chunk, data, ok := wire.ParseMessage[wire.ConfigChunk](encoded); ok {
+		exchange.HandleChunk(chunk, data)
+	} else if request, _, ok := wire.ParseMessage[wire.ConfigRequest](encoded); ok {
+		reverse := reverseSegments(header)
+		exchange.HandleRequest(request, func(document *transfer.Document) {
+			w.submitTask(func() {
+				for chunk, data := range document.SelectChunks(request.ChunkRequest) {
+					w.sendConfigMessage(reverse, request.IsRetry, wire.ConfigChunk{PullID: request.PullID, ChunkHeader: chunk}, data)
+				}
+			})
+		})
+	} else {
+		return drop.Malformed
+	}
+	return drop.None
+}
+
+// sendConfigMessage sends on the best route to the last PoP of fallback, or on fallback if none is
+// known to work. A retry takes all of them.
+func (w *worker) sendConfigMessage(fallback wire.SegmentList, isRetry bool, message wire.Message, data []byte) {
+	routes := w.listControlRoutes(fallback.Egress())
+	if !slices.ContainsFunc(routes, func(own wire.SegmentList) bool { return own.RemoveProviders() == fallback }) {
+		routes = append(routes, fallback)
+	}
+	if !isRetry {
+		routes = routes[:1]
+	}
+	for _, segments := range routes {
+		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard}, message, data...)
+	}
+}
+
+// spreadNetwork is the node's spread.Network.
+type spreadNetwork struct{ *Node }
+
+func (n spreadNetwork) Now() time.Duration { return n.mesh.Now() }
+
+func (n spreadNetwork) CountPeers() int { return len(slices.Collect(n.snapshot.Load().allNeighbors)) }
+
+func (n spreadNetwork) GetRoundTrip(peer *mesh.Peer) time.Duration {
+	n.backboneMutex.Lock()
+	defer n.backboneMutex.Unlock()
+	if remote := peer.Owner.(*neighbor); remote.isReachable {
+		return remote.link.RoundTrip
+	}
+	return indirectRoundTrip
+}
+
+func (n spreadNetwork) SendRequest(peer *mesh.Peer, request wire.ConfigRequest) {
+	direct, w := wire.NewSegmentList(n.id, peer.Owner.(*neighbor).id), n.workers[0]
+	w.submitTask(func() { w.sendConfigMessage(direct, request.IsRetry, request, nil) })
+}
+
+func (n spreadNetwork) SendStatus(peer *mesh.Peer) {
+	w := n.workers[0]
+	w.submitTask(func() { w.SendControl(peer, wire.RecordStatus, n.appendBackboneStatus(nil)) })
+}
