@@ -21,7 +21,7 @@ type Database struct {
 	pops []*popState
 	// filteringSince is the time of the first topology.
 	filteringSince time.Time
-	discovery      discovery
+	spfDelay       spfDelay
 }
 
 type popState struct {

@@ -37,7 +37,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 	}
 	pop.reportedAt, pop.bootID = receivedAt, report.BootId
 
-	d.trackDiscovery(from, report.GetPaths(), receivedAt)
+	d.extendSPFDelay(from, report.GetPaths(), receivedAt)
 	statuses := d.storeSamples(from, report.GetPaths())
 	for _, load := range report.PathLoads {
 		if to := d.findPoP(load.Peer); to >= 0 && load.Provider < wire.MaxProviders {

@@ -9,17 +9,17 @@ import (
 
 // Idle paths show a cable cut one by one, as each misses its probe (journal/cable-cut.md).
 const (
-	// maxDiscoveryTime covers a probe interval and the reports after it.
-	maxDiscoveryTime = 800 * time.Millisecond
-	// discoveryIdleTime without a new silent path ends the discovery.
-	discoveryIdleTime = 100 * time.Millisecond
+	// maxSPFDelay covers a probe interval and the reports after it.
+	maxSPFDelay = 800 * time.Millisecond
+	// spfQuietTime without a new overdue probe ends the SPF delay.
+	spfQuietTime = 100 * time.Millisecond
 )
 
-// discovery is a period in which PoPs report many more silent paths than loss explains.
-type discovery struct{ startedAt, extendedAt time.Time }
+// spfDelay postpones the solve while PoPs report many more overdue probes than loss explains.
+type spfDelay struct{ startedAt, extendedAt time.Time }
 
-// trackDiscovery must precede storeSamples.
-func (d *Database) trackDiscovery(from int, columns *controlv1.PathColumns, now time.Time) {
+// extendSPFDelay must precede storeSamples.
+func (d *Database) extendSPFDelay(from int, columns *controlv1.PathColumns, now time.Time) {
 	suspectCount, hasNewSuspect := 0, false
 	for row := range d.iterateRows(from, columns) {
 		if row.isSuspect {
@@ -32,16 +32,16 @@ func (d *Database) trackDiscovery(from int, columns *controlv1.PathColumns, now 
 	if !hasNewSuspect || suspectCount <= max(len(columns.GetStates())/16, 2*d.declared.ProviderCount) {
 		return
 	}
-	if now.Sub(d.discovery.extendedAt) > ReportTimeout {
-		d.discovery.startedAt = now
+	if now.Sub(d.spfDelay.extendedAt) > ReportTimeout {
+		d.spfDelay.startedAt = now
 	}
-	d.discovery.extendedAt = now
+	d.spfDelay.extendedAt = now
 }
 
-// GetDiscoveryDelay returns how long a solve should wait for the extent of a failure, if that is positive.
+// GetSPFDelay returns how long a solve should wait for the extent of a failure, if that is positive.
 // An earlier one would move the routes to the dead paths that are not yet known, and delay the next.
-func (d *Database) GetDiscoveryDelay(now time.Time) time.Duration {
-	return min(d.discovery.startedAt.Add(maxDiscoveryTime).Sub(now), d.discovery.extendedAt.Add(discoveryIdleTime).Sub(now))
+func (d *Database) GetSPFDelay(now time.Time) time.Duration {
+	return min(d.spfDelay.startedAt.Add(maxSPFDelay).Sub(now), d.spfDelay.extendedAt.Add(spfQuietTime).Sub(now))
 }
 
 // hasWideFailure reports whether more pairs have just lost a path than the failure of one PoP explains.

@@ -95,7 +95,7 @@ func (p *Planner) Run(ctx context.Context, generation uint8, term uint32, publis
 		if !urgentAt.IsZero() && (isWarm || l.database.IsComplete(now)) {
 			deadline = now.Add(min(deadline.Sub(now), max(coalescingDelay-now.Sub(urgentAt), minSolveInterval-now.Sub(solvedAt))))
 		}
-		if delay := l.database.GetDiscoveryDelay(now); delay > 0 && isWarm {
+		if delay := l.database.GetSPFDelay(now); delay > 0 && isWarm {
 			deadline = now.Add(delay)
 		}
 		if !now.Before(deadline) {
