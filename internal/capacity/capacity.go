@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// guardUtilization includes the padding of load tests.
-	guardUtilization = 0.838
-	// guardMarginBps is for slow links, where a few datagrams more in one second are over 1%.
-	guardMarginBps = 4 * 8 * wire.UnderlayMTU
-	// guardBurst absorbs batching. It adds nothing to the rate of a sustained overload.
-	guardBurst = 15 * time.Millisecond
+	// policerUtilization includes the padding of load tests.
+	policerUtilization = 0.838
+	// policerMarginBps is for slow links, where a few datagrams more in one second are over 1%.
+	policerMarginBps = 4 * 8 * wire.UnderlayMTU
+	// policerBurst absorbs batching. It adds nothing to the rate of a sustained overload.
+	policerBurst = 15 * time.Millisecond
 	// maxExtraBurst keeps a burst within a provider's queue of 50 ms.
 	maxExtraBurst = 30 * time.Millisecond
 	maxStall      = 100 * time.Millisecond
@@ -42,6 +42,8 @@ type Node struct {
 	peers       []*Peer
 	testedPaths []*path
 	updatedAt   time.Duration
+	// withheldFraction is copied to each resource at its next update.
+	withheldFraction float64
 	// Each burst moves burstBudgetAt ahead by burstInterval.
 	lastBurstAt, burstBudgetAt time.Duration
 }
@@ -74,47 +76,47 @@ type Sender interface {
 	HandleCapacityChange()
 }
 
-// guard counts all traffic, and polices bulk.
-type guard struct {
+// policer counts all traffic, and polices bulk.
+type policer struct {
 	qos.Bucket
 	extraBurst atomic.Int64
 }
 
 // getDropRange returns the range of the backlog over which the drop probability rises from 0 to 1.
 // With a fixed threshold, a slight overload of periodic flows would drop the same flow every time.
-func (g *guard) getDropRange() time.Duration {
+func (g *policer) getDropRange() time.Duration {
 	return max(minDropRange, g.GetDrainTime(2*wire.UnderlayMTU))
 }
 
 // getExcess returns the drop probability, which continues above 1.
-func (g *guard) getExcess(now time.Duration) float64 {
+func (g *policer) getExcess(now time.Duration) float64 {
 	if excess := g.GetBacklog(now) - g.getBurst(); excess > 0 {
 		return float64(excess) / float64(g.getDropRange())
 	}
 	return 0
 }
 
-func (g *guard) getBurst() time.Duration { return guardBurst + time.Duration(g.extraBurst.Load()) }
+func (g *policer) getBurst() time.Duration { return policerBurst + time.Duration(g.extraBurst.Load()) }
 
-func (g *guard) getMaxBacklog() time.Duration {
-	return g.getBurst() + 2*guardBurst + 3*g.getDropRange()
+func (g *policer) getMaxBacklog() time.Duration {
+	return g.getBurst() + 2*policerBurst + 3*g.getDropRange()
 }
 
 // setLimit lets a link with spare capacity pass the backlog of a host that was late.
-func (g *guard) setLimit(limitBps, loadBps float64) {
+func (g *policer) setLimit(limitBps, loadBps float64) {
 	g.SetRate(limitBps)
 	utilization := min(loadBps/max(limitBps, 1), 1)
 	g.extraBurst.Store(int64(min(utilization*float64(maxStall), (1-utilization)*float64(updateInterval), float64(maxExtraBurst))))
 }
 
-func (g *guard) addBytes(now time.Duration, wireBytes int) {
+func (g *policer) addBytes(now time.Duration, wireBytes int) {
 	g.AddBytes(now, wireBytes, g.getMaxBacklog())
 }
 
 // outbound is the sending end of a path or port.
 type outbound struct {
 	resource
-	guard guard
+	policer policer
 	// sentBytes excludes paddedBytes.
 	sentBytes, paddedBytes atomic.Uint64
 }
@@ -137,24 +139,33 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 	for provider := range wire.ProviderID(wire.MaxProviders) {
 		port, portBps := &n.ports[provider], getCapacity(nil, provider)
 		port.outbound.estimate.declaredBps = portBps
-		port.outbound.updateGuard(n.updatedAt)
+		port.outbound.updatePolicer(n.updatedAt)
 		port.inbound.mutex.Lock()
 		port.inbound.estimate.declaredBps = portBps
 		port.inbound.mutex.Unlock()
 		for _, peer := range peers {
 			peer.paths[provider].outbound.estimate.declaredBps = getCapacity(peer, provider)
-			peer.paths[provider].outbound.updateGuard(n.updatedAt)
+			peer.paths[provider].outbound.updatePolicer(n.updatedAt)
 		}
 	}
 }
 
-func (o *outbound) updateGuard(now time.Duration) {
-	o.guard.setLimit(o.getLimit(now), o.load.getMean())
+// SetLeasedFraction limits this process to fraction, initially 1, of the declared capacity of every
+// port and path. It takes effect within updateInterval.
+func (n *Node) SetLeasedFraction(fraction float64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.withheldFraction = 1 - fraction
 }
 
-func (o *outbound) updateLoad(now, elapsed time.Duration) {
+func (o *outbound) updatePolicer(now time.Duration) {
+	o.policer.setLimit(o.getLimit(now), o.load.getMean())
+}
+
+func (o *outbound) updateLoad(now, elapsed time.Duration, withheldFraction float64) {
+	o.withheldFraction = withheldFraction
 	o.updateRates(now, elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
-	o.updateGuard(now)
+	o.updatePolicer(now)
 }
 
 // RecordSend counts bytes of any class that were sent to peer. If isOffsetDue is set, they should
@@ -170,10 +181,10 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 	}
 	for _, link := range [...]*outbound{&sent.outbound, &port.outbound} {
 		link.sentBytes.Add(uint64(wireBytes))
-		link.guard.addBytes(now, wireBytes)
+		link.policer.addBytes(now, wireBytes)
 	}
-	if sent.hasAllowance(now) {
-		sent.allowance.addBytes(now, wireBytes)
+	if sent.hasGrant(now) {
+		sent.grant.addBytes(now, wireBytes)
 	}
 	const bytesPerOffset = 2500 // The records then add at most 0.25% to the load.
 	if now-time.Duration(sent.offsetSentAt.Load()) < binWidth/2 || paddingBytes <= 0 && sent.sentBytes.Load() < sent.offsetDueBytes.Load() {
@@ -186,7 +197,7 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 
 // AdmitsBulk reports whether the path to peer and its port are under the utilization limit. The
 // controller has reserved no room at the peer's port for unplanned traffic, so that must also be
-// within the allowance that the peer gives.
+// within the rate grant that the peer gives.
 func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) bool {
 	return n.getExcess(now, peer, provider, isPlanned) <= rand.Float64()
 }
@@ -201,9 +212,9 @@ func (n *Node) AdmitsPacket(now time.Duration, peer *Peer, provider wire.Provide
 
 func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
 	sent := &peer.paths[provider].outbound
-	excess := max(sent.guard.getExcess(now), n.ports[provider].outbound.guard.getExcess(now))
-	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasAllowance(now) {
-		return max(excess, sent.allowance.getExcess(now))
+	excess := max(sent.policer.getExcess(now), n.ports[provider].outbound.policer.getExcess(now))
+	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasGrant(now) {
+		return max(excess, sent.grant.getExcess(now))
 	}
 	return excess
 }

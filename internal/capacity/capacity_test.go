@@ -10,11 +10,11 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-func TestGuardSpreadsDropsOverPeriodicFlows(t *testing.T) {
+func TestPolicerSpreadsDropsOverPeriodicFlows(t *testing.T) {
 	const packetBytes, interval, roundCount = 1250, 10 * time.Millisecond, 1000
 	var node Node
 	peer := NewPeer(nil)
-	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 48e6 / guardUtilization })
+	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 48e6 / policerUtilization })
 	admittedCounts := make([]int, 50) // 1 Mbit/s each.
 	for now := time.Hour; now < time.Hour+roundCount*interval; now += interval {
 		for index := range admittedCounts {
@@ -27,14 +27,14 @@ func TestGuardSpreadsDropsOverPeriodicFlows(t *testing.T) {
 	assert.Greater(t, slices.Min(admittedCounts), roundCount/2)
 }
 
-func TestGuardPassesTheBacklogOfALateHost(t *testing.T) {
+func TestPolicerPassesTheBacklogOfALateHost(t *testing.T) {
 	const capacityBps, stallDuration = 10e6, 50 * time.Millisecond
 	var node Node
 	peer := NewPeer(nil)
 	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return capacityBps })
 	port := &node.ports[0].outbound
 	for _, limited := range []*outbound{&port.outbound, &peer.paths[0].outbound.outbound} {
-		limited.guard.setLimit(capacityBps*guardUtilization, 0.6*capacityBps)
+		limited.policer.setLimit(capacityBps*policerUtilization, 0.6*capacityBps)
 	}
 	admittedBytes := 0
 	for ; node.AdmitsPacket(time.Hour, peer, 0, true, 1); admittedBytes += wire.UnderlayMTU {

@@ -8,31 +8,24 @@ import (
 const (
 	// minCapacityBps bounds a measurement from below. Less load than this is not tested.
 	minCapacityBps = 500e3
-	// A rate within tolerance of the assumed capacity confirms it.
-	tolerance     = 0.02
-	healthyFactor = 1 - tolerance
-	// minChange of a measured capacity is worth an epoch.
-	minChange = 0.01
+	// tolerance is the usual error of a measurement. A smaller change is not worth an epoch.
+	tolerance = 0.02
+	// A queue above healthyFactor of the declared capacity may be that of a healthy link. If it is
+	// not, the tests are inconclusive, and their lower bound limits bulk.
+	healthyFactor = 0.96
 	// Two queues agree if their rates differ by less than maxSpread.
 	maxSpread          = 0.06
 	minConfirmationAge = 3 * testPeriod / 4
 	maxConfirmationAge = 7 * testPeriod / 2
-	// An estimate that has risen, and then rises by recoveryFactor, returns to the declared capacity.
-	recoveryFactor = 1.15
+	// A cut has ended once the link carries recoveryFactor times the rate of any of its queues. A smaller
+	// rise may only correct an error, and the declared capacity would then cause another overload.
+	recoveryFactor = 1.8
 )
 
 // measurement is a rate, and when the link had it.
 type measurement struct {
-	rateBps, relativeError float64
-	measuredAt             time.Duration
-}
-
-// combineWith returns the mean of two measurements, weighted by the inverse of their variances.
-func (m measurement) combineWith(other measurement) measurement {
-	variance, otherVariance := math.Pow(max(m.relativeError, minChange), 2), math.Pow(max(other.relativeError, minChange), 2)
-	m.rateBps += (other.rateBps - m.rateBps) * variance / (variance + otherVariance)
-	m.relativeError = min(m.relativeError, other.relativeError)
-	return m
+	rateBps    float64
+	measuredAt time.Duration
 }
 
 // estimate is the capacity of one path, or of one direction of a port. Only a queue lowers it, and
@@ -42,8 +35,8 @@ type estimate struct {
 	// measuredBps is 0 unless the capacity is lower than declared.
 	measuredBps float64
 	measuredAt  time.Duration
-	// hasRisen is set if measuredBps is a lower bound, and not the rate of a queue.
-	hasRisen bool
+	// maxQueueBps is the highest rate of an overflow or a confirmed queue during this cut.
+	maxQueueBps float64
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
 }
@@ -58,38 +51,41 @@ func (e *estimate) getCapacity() float64 {
 }
 
 func (e *estimate) setCapacity(result measurement) {
-	e.measuredAt, e.hasRisen = result.measuredAt, false
-	if rateBps := max(result.rateBps, minCapacityBps); rateBps > e.declaredBps*healthyFactor {
+	e.measuredAt = result.measuredAt
+	healthyBps := e.declaredBps * healthyFactor
+	if e.isReduced() { // Hysteresis: the planned load of the declared capacity must fit.
+		healthyBps = e.declaredBps * (1 - tolerance)
+	}
+	if rateBps := max(result.rateBps, minCapacityBps); rateBps > healthyBps {
 		e.measuredBps = 0
-	} else if math.Abs(rateBps/e.getCapacity()-1) > minChange {
+	} else if math.Abs(rateBps/e.getCapacity()-1) > tolerance {
 		e.measuredBps = rateBps
 	}
 }
 
-// recordQueue reports whether the estimate now has the rate of a standing queue. Unless isUrgent is set, a
-// lower one must repeat in the next test: an overloaded host also has queues, but no constant rate.
-func (e *estimate) recordQueue(queue measurement, isUrgent bool) bool {
-	// A rate that is too high breaks the utilization limit, so the low end of the error counts.
-	healthyBps, highBps := e.declaredBps*healthyFactor, queue.rateBps*(1+queue.relativeError)
-	if queue.rateBps /= max(1+queue.relativeError-minChange, 1); !e.isReduced() && queue.rateBps < healthyBps && highBps > healthyBps {
-		return false
-	}
+// recordQueue takes the rate of a standing queue. Unless isUrgent is set, it must repeat in the next
+// test: an overloaded host also has queues, but no constant rate.
+func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	previous, age := e.candidate, queue.measuredAt-e.candidate.measuredAt
 	isRepeated := age < maxConfirmationAge && math.Abs(previous.rateBps/queue.rateBps-1) < maxSpread
-	isConfirmed := isRepeated && age > minConfirmationAge
-	if isSameOverload := isUrgent && age < minConfirmationAge && previous.measuredAt == e.measuredAt; isConfirmed || isSameOverload {
-		queue = queue.combineWith(previous)
+	isAccepted := isUrgent || isRepeated && age > minConfirmationAge
+	if !e.isReduced() {
+		e.maxQueueBps = 0
 	}
-	// Noise resembles a queue at the rate of the load, which must not displace that of a load test.
-	if isConfirmed || !isRepeated && (isUrgent || queue.rateBps > previous.rateBps || age > 2*minConfirmationAge) {
+	if isAccepted {
+		e.maxQueueBps = max(e.maxQueueBps, queue.rateBps, minCapacityBps)
+	}
+	if isRepeated {
+		queue.rateBps = (queue.rateBps + previous.rateBps) / 2
+	} else if isUrgent && queue.rateBps > e.getCapacity() {
+		return // The rate of an overflow is too imprecise to raise the estimate.
+	}
+	if isAccepted {
 		e.candidate = queue
+		e.setCapacity(queue)
+	} else if !isRepeated && (queue.rateBps > previous.rateBps || age > 2*minConfirmationAge) {
+		e.candidate = queue // Noise resembles a queue at the rate of the load, which must not displace that of a test.
 	}
-	isPreciseRise := queue.rateBps > e.getCapacity() && queue.relativeError < tolerance
-	if !isConfirmed && !isUrgent && !isPreciseRise {
-		return math.Abs(min(queue.rateBps, e.declaredBps)/e.getCapacity()-1) < tolerance
-	}
-	e.setCapacity(queue)
-	return true
 }
 
 // isRefutedBy is false of a bound that may be from before the cut.
@@ -97,8 +93,7 @@ func (m measurement) isRefutedBy(bound measurement) bool {
 	return bound.measuredAt > m.measuredAt && bound.rateBps > m.rateBps*(1+2*tolerance)
 }
 
-// recordBound raises the estimate. One rise may only correct an error, so
-// that the declared capacity would cause another overload.
+// recordBound raises the estimate.
 func (e *estimate) recordBound(bound measurement) {
 	if e.candidate.isRefutedBy(bound) {
 		e.candidate = measurement{}
@@ -106,22 +101,19 @@ func (e *estimate) recordBound(bound measurement) {
 	if !e.isReduced() || !(measurement{rateBps: e.measuredBps, measuredAt: e.measuredAt}).isRefutedBy(bound) {
 		return
 	}
-	if e.hasRisen && bound.rateBps > e.measuredBps*recoveryFactor {
+	if bound.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
 		bound.rateBps = e.declaredBps
 	}
 	e.setCapacity(bound)
-	e.hasRisen = true
 }
 
 // restoreCapacity takes an estimate from before a restart, unless there is a newer one.
 func (e *estimate) restoreCapacity(now time.Duration, rateKbps uint32) {
 	if rateKbps > 0 && e.measuredAt == 0 {
-		e.setCapacity(measurement{rateBps: toBps(rateKbps), measuredAt: now})
+		e.recordQueue(measurement{toBps(rateKbps), now}, true)
 	}
 }
 
 func toBps(rateKbps uint32) float64 { return float64(rateKbps) * 1e3 }
 
 func toKbps(rateBps float64) uint32 { return uint32(min(rateBps/1e3, math.MaxUint32)) }
-
-func toPermille(fraction float64) uint8 { return uint8(min(1000*fraction, math.MaxUint8)) }

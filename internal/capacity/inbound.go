@@ -38,12 +38,14 @@ func (i *inbound) recordSample(s *sample, paddedBytes int) {
 
 type inboundPath struct {
 	inbound
-	load         loadMeter
-	allowanceBps float64
-	base         baseDelay
+	load     loadMeter
+	grantBps float64
+	base     baseDelay
 	// senderPort has this path's arrival times, and all bytes that left the sender's port meanwhile.
 	senderPort arrivalLog
 	portOffset uint32
+	// wasTested is isTested at the last update.
+	wasTested bool
 	// isDelayed is set while the path is in inboundPort.delayedPaths.
 	isDelayed bool
 	// Until congestedUntil, a full queue explains loss.
@@ -120,7 +122,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 		state.backup.startRestore(arrivedAt, lastHeardAt)
 		received.restoreBackup(arrivedAt, &output)
 	}
-	if hasFallen && state.isSteady(arrivedAt) {
+	if hasFallen && !port.estimate.isReduced() && state.isSteady(arrivedAt) { // A burst would overflow a reduced port.
 		state.congestedUntil = arrivedAt + congestionDuration
 		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
 	}
@@ -192,7 +194,7 @@ func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 // checkQueues measures the queues that have ended at the port, and reports those of its paths.
 func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 	if fit := p.arrivals.fitPeak(p.takePeak(now)); fit.isQueue && fit.isPortQueue() && (fit.isOverflow || fit.rateBps > minCapacityBps) {
-		p.recordQueue(measurement{rateBps: fit.rateBps, relativeError: fit.relativeError, measuredAt: fit.getStart()}, fit.isOverflow)
+		p.recordQueue(measurement{rateBps: fit.rateBps, measuredAt: fit.getStart()}, fit.isOverflow)
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
 		state := &received.inbound
@@ -223,7 +225,6 @@ func (p *inboundPath) describePeak(peak delayPeak) wire.LoadFeedback {
 		portFit = queueFit{}
 	}
 	feedback.PathKbps, feedback.OutboundPortKbps = toKbps(pathFit.rateBps), toKbps(portFit.rateBps)
-	feedback.PathErrorPermille, feedback.PortErrorPermille = toPermille(pathFit.relativeError), toPermille(portFit.relativeError)
 	return feedback
 }
 
@@ -237,9 +238,8 @@ func (p *inboundPath) fitPortOverflow(peak interval, pathFit queueFit) queueFit 
 	if fit := fitQueue(bins[:slices.IndexFunc(bins, func(b bin) bool { return b.delay >= fullDelay })]); fit.isQueue {
 		return fit
 	}
-	const lossRateError = 0.08 // The other paths may have lost more or less than this one.
 	sum, duration := bins.sumBins()
-	pathFit.rateBps, pathFit.relativeError = computeRate(sum.wireBytes, duration)*(1-pathFit.lossRate), lossRateError
+	pathFit.rateBps = computeRate(sum.wireBytes, duration) * (1 - pathFit.lossRate)
 	return pathFit
 }
 
@@ -250,6 +250,7 @@ func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
 // updateInbound measures the load and the lower bounds of one port and its paths.
 func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
+	port.withheldFraction = n.withheldFraction
 	if port.updateRates(now, elapsed, port.receivedBytes, port.paddedBytes); port.isTested {
 		port.recordBound(port.arrivals.selectBins(start, now).computeBound())
 	}
@@ -260,7 +261,7 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 		if state.load.update(state.receivedBytes, elapsed); state.isTested {
 			output.addFeedback(received, state.describeBounds(start, now))
 		}
-		state.isTested = false
+		state.wasTested, state.isTested = state.isTested, false
 		received.restoreBackup(now, output)
 	}
 	if port.isBusy() || port.getTestLevel(now) > 0 {

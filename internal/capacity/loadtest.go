@@ -18,8 +18,8 @@ const (
 	maxCatchUp = 25 * time.Millisecond
 	// A trickle is a minimal datagram per binWidth, which shows the receiver the course of a queue.
 	trickleDuration = 120 * time.Millisecond
-	// witnessCount paths with a trickle tell a queue at a port from one on a path.
-	witnessCount = 2
+	// referenceCount paths with a trickle tell a queue at a port from one on a path.
+	referenceCount = 2
 
 	// A burst tests a path that has become faster, before traffic moves to it.
 	burstDuration = 25 * time.Millisecond
@@ -52,15 +52,15 @@ type testShare struct {
 func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.windowEnd+baseWindow }
 
 // divideTest divides the padding of a port among its loaded paths, in proportion to their loads.
-// From level 1 on, idle paths join if fewer than witnessCount are loaded.
+// From level 1 on, idle paths join if fewer than referenceCount are loaded.
 func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *resource, getLoad func(*path) *loadMeter) (shares []testShare) {
 	level, minLoadBps, sumBps := port.getTestLevel(now), minCapacityBps, 0.0
 	if port.isBusy() || level > 0 { // The paths that are left out then have at most a quarter of the capacity.
-		minLoadBps = min(minCapacityBps, port.estimate.getCapacity()/float64(len(n.peers))) / 4
+		minLoadBps = min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
 	}
 	for _, isIdle := range [...]bool{false, true} {
 		for index := range n.peers {
-			if isIdle && (level == 0 || len(shares) >= witnessCount) {
+			if isIdle && (level == 0 || len(shares) >= referenceCount) {
 				break
 			}
 			// The rotation gets past a path that works in only one direction.
@@ -81,20 +81,20 @@ func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *res
 // updateOutbound measures the load of one port and its paths, and sets the rates of their tests.
 func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID) {
 	port := &n.ports[provider].outbound
-	port.updateLoad(now, elapsed)
+	port.updateLoad(now, elapsed, n.withheldFraction)
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
-		state.updateLoad(now, elapsed)
-		state.tests[senderTest].rateBps, state.isWitness = 0, false
+		state.updateLoad(now, elapsed, n.withheldFraction)
+		state.tests[senderTest].rateBps, state.isReference = 0, false
 		state.tests[receiverTest].rateBps = min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
 	}
 	for index, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.load }) {
 		state := &share.outbound
 		rateBps := min(share.paddingBps, state.getMaxPadding(state.getTestLevel(now)))
-		if state.hasAllowance(now) { // The receiver's other paths are not tested at this time.
+		if state.hasGrant(now) { // The receiver's other paths are not tested at this time.
 			rateBps = min(rateBps, 2*state.maxPaddingBps)
 		}
-		state.tests[senderTest].rateBps, state.isWitness = rateBps, index < witnessCount && port.getTestLevel(now) > 0
+		state.tests[senderTest].rateBps, state.isReference = rateBps, index < referenceCount && port.getTestLevel(now) > 0
 	}
 	for _, peer := range n.peers {
 		sent := &peer.paths[provider]
@@ -109,7 +109,7 @@ func (p *outboundPath) computeReceiverTestRate(now time.Duration) (rateBps float
 	if p.load.getRate() > minCapacityBps || p.estimate.isReduced() {
 		rateBps = p.getPadding(now)
 	}
-	if !p.hasAllowance(now) {
+	if !p.hasGrant(now) {
 		return rateBps
 	}
 	return min(max(rateBps, p.paddingBps), p.maxPaddingBps, p.getMaxPadding(p.getTestLevel(now)))
@@ -123,9 +123,9 @@ func (n *Node) startBurst(now time.Duration, sent *path) {
 	}
 	state.burstAt = max(now, n.lastBurstAt+2*burstDuration)
 	n.lastBurstAt, n.burstBudgetAt = state.burstAt, max(n.burstBudgetAt, now)+burstInterval
-	state.burst.rateBps = max(min(state.estimate.getCapacity()*route.TargetUtilization-state.load.getRate(),
-		port.estimate.getCapacity()*route.TargetUtilization-port.load.getRate(), maxBurstBps), 0)
-	if state.hasAllowance(now) && state.allowanceBps-state.load.getRate() < state.burst.rateBps/8 { // The peer's port is full.
+	state.burst.rateBps = max(min(state.getCapacity()*route.TargetUtilization-state.load.getRate(),
+		port.getCapacity()*route.TargetUtilization-port.load.getRate(), maxBurstBps), 0)
+	if state.hasGrant(now) && state.grantBps-state.load.getRate() < state.burst.rateBps/8 { // The peer's port is full.
 		state.burst.rateBps = 0
 	}
 	if !slices.Contains(n.testedPaths, sent) {
@@ -157,7 +157,7 @@ func (p *padder) takeBytes(now, phase, duration time.Duration, tested *outbound)
 	}
 	sentBytes, loadBytesPerSecond := float64(tested.sentBytes.Load()), tested.load.getRate()/8
 	if p.sentUntil < now-phase {
-		p.expectedBytes = sentBytes + loadBytesPerSecond*guardBurst.Seconds() + 2*wire.UnderlayMTU
+		p.expectedBytes = sentBytes + loadBytesPerSecond*policerBurst.Seconds() + 2*wire.UnderlayMTU
 	}
 	p.sentUntil, p.expectedBytes = end, p.expectedBytes+loadBytesPerSecond*(end-start).Seconds()
 	paddingBytes := p.rateBps / 8 * (end - start).Seconds()
@@ -176,7 +176,7 @@ func (p *path) planPadding(now time.Duration, output *actions) (nextPollAt time.
 			continue
 		}
 		delay = min(delay, testPeriod-phase)
-		hasTrickle = hasTrickle || kind == senderTest && state.isWitness && phase < trickleDuration
+		hasTrickle = hasTrickle || kind == senderTest && state.isReference && phase < trickleDuration
 		// Two tests that coincide must not add up to an overload.
 		if byteCount := test.takeBytes(now, phase, testDuration, &state.outbound); (phase < testDuration || byteCount > 0) && test.rateBps > rateBps {
 			wireBytes, rateBps, delay = byteCount, test.rateBps, paddingInterval

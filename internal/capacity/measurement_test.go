@@ -117,3 +117,17 @@ func TestJitterOfAFewCallsIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestLeasedFractionScalesTheLimit(t *testing.T) {
+	l := newLoopback()
+	sent := &l.peer.paths[0].outbound
+	for _, fraction := range []float64{0.25, 0.5} {
+		l.SetLeasedFraction(fraction)
+		l.sendFor(2 * time.Second)
+		initialBytes := sent.sentBytes.Load() + sent.paddedBytes.Load()
+		l.sendFor(5 * time.Second)
+		rateBps := computeRate(int(sent.sentBytes.Load()+sent.paddedBytes.Load()-initialBytes), 5*time.Second)
+		assert.InDelta(t, 0.825, rateBps/(fraction*l.capacityBps), 0.025, "fraction %g", fraction)
+	}
+	assert.Zero(t, l.changeCount)
+}

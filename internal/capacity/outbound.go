@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	allowanceLifetime = 2 * time.Second
+	grantLifetime = 2 * time.Second
 	// fullUtilization is the load from which the sender's port explains a queue on its paths.
 	fullUtilization = 0.93
 )
@@ -19,18 +19,18 @@ type outboundPath struct {
 	paddingBytes   atomic.Int64
 	offsetSentAt   atomic.Int64
 	offsetDueBytes atomic.Uint64
-	allowance      guard
-	allowanceEnd   atomic.Int64
+	grant          policer
+	grantEnd       atomic.Int64
 	mustBackOff    atomic.Bool
 
 	// These are from the latest feedback.
-	allowanceBps, paddingBps, maxPaddingBps float64
-	rawDelay                                wire.Timestamp
+	grantBps, paddingBps, maxPaddingBps float64
+	rawDelay                            wire.Timestamp
 
-	tests     [testCount]padder
-	isWitness bool
-	burst     padder
-	burstAt   time.Duration
+	tests       [testCount]padder
+	isReference bool
+	burst       padder
+	burstAt     time.Duration
 }
 
 type outboundPort struct {
@@ -40,8 +40,8 @@ type outboundPort struct {
 	reporter *path
 }
 
-func (p *outboundPath) hasAllowance(now time.Duration) bool {
-	return now < time.Duration(p.allowanceEnd.Load())
+func (p *outboundPath) hasGrant(now time.Duration) bool {
+	return now < time.Duration(p.grantEnd.Load())
 }
 
 // HandleFeedback processes a record from peer, and reports whether it shows a new capacity
@@ -56,7 +56,7 @@ func (n *Node) HandleFeedback(now time.Duration, peer *Peer, feedback wire.LoadF
 
 // isCutBelowLoad is false for a known capacity. Moving the calls would then overload the next path.
 func (o *outbound) isCutBelowLoad(previousBps float64) bool {
-	capacityBps := o.estimate.getCapacity()
+	capacityBps := o.getCapacity()
 	return capacityBps < previousBps*fullUtilization && (o.load.getRate() > capacityBps ||
 		float64(o.sentBytes.Load()-o.load.byteCount) > capacityBps/8*updateInterval.Seconds())
 }
@@ -71,21 +71,20 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		return [...]float64{state.estimate.measuredBps, port.estimate.measuredBps, inboundPort.estimate.measuredBps}
 	}
 	previous, measuredAt := getCapacities(), now-max(wire.NewTimestamp(now).Sub(feedback.SendTime), 0)
-	pathResult := measurement{toBps(feedback.PathKbps), float64(feedback.PathErrorPermille) / 1000, measuredAt}
-	portResult := measurement{toBps(feedback.OutboundPortKbps), float64(feedback.PortErrorPermille) / 1000, measuredAt}
+	pathResult, portResult := measurement{toBps(feedback.PathKbps), measuredAt}, measurement{toBps(feedback.OutboundPortKbps), measuredAt}
 	state.rawDelay = feedback.RawDelay
 	switch feedback.Kind {
 	case wire.FeedbackBound:
 		state.recordBound(pathResult)
 		port.recordBound(portResult)
 	case wire.FeedbackQueue, wire.FeedbackOverflow:
-		isOverflow, pathBps, portBps := feedback.Kind == wire.FeedbackOverflow, state.estimate.getCapacity(), port.estimate.getCapacity()
+		isOverflow, pathBps, portBps := feedback.Kind == wire.FeedbackOverflow, state.getCapacity(), port.getCapacity()
 		n.attributeQueue(sent, pathResult, portResult, isOverflow)
 		isOverloaded = isOverflow && (state.isCutBelowLoad(pathBps) || port.isCutBelowLoad(portBps))
 	case wire.FeedbackBurstRequest:
 		n.startBurst(now, sent)
-	case wire.FeedbackAllowance, wire.FeedbackBackoff:
-		state.setAllowance(now, &feedback)
+	case wire.FeedbackGrant, wire.FeedbackBackoff:
+		state.setGrant(now, &feedback)
 	case wire.FeedbackBackup:
 		sent.inbound.backup = backup{estimates: feedback, receivedAt: now}
 	case wire.FeedbackRestore:
@@ -93,29 +92,29 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		port.estimate.restoreCapacity(now, feedback.OutboundPortKbps)
 		inboundPort.estimate.restoreCapacity(now, feedback.InboundPortKbps)
 	}
-	state.updateGuard(now)
-	port.updateGuard(now)
+	state.updatePolicer(now)
+	port.updatePolicer(now)
 	return getCapacities() != previous, isOverloaded
 }
 
-func (p *outboundPath) setAllowance(now time.Duration, feedback *wire.LoadFeedback) {
+func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) {
 	if isBackoff := feedback.Kind == wire.FeedbackBackoff; !p.mustBackOff.Swap(isBackoff) && isBackoff {
-		p.allowance.Reset() // Planned traffic was free to exceed it.
+		p.grant.Reset() // Planned traffic was free to exceed it.
 	}
-	p.allowanceBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
-	p.allowance.SetRate(p.allowanceBps)
-	p.allowance.LimitBacklog(now, p.allowance.getMaxBacklog()) // A tiny allowance leaves seconds of it.
-	p.allowanceEnd.Store(int64(now + allowanceLifetime))
+	p.grantBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
+	p.grant.SetRate(p.grantBps)
+	p.grant.LimitBacklog(now, p.grant.getMaxBacklog()) // A tiny rate grant leaves seconds of it.
+	p.grantEnd.Store(int64(now + grantLifetime))
 }
 
 // attributeQueue takes the rates of a path and of its port during a queue that was at one of them.
 func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOverflow bool) {
 	state, port := &sent.outbound, &n.ports[sent.provider].outbound
 	if portQueue.rateBps > 0 {
-		isCertain := pathQueue.rateBps == 0 || !isOverflow && portQueue.rateBps > port.estimate.getCapacity()*fullUtilization
+		isCertain := pathQueue.rateBps == 0 || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain)
 	}
-	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.estimate.getCapacity()*fullUtilization
+	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
 	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < trickleDuration
 	// Without load of its own, the path has only seen the queue of another.
 	hasLoad := pathQueue.rateBps > minCapacityBps || isOverflow && (state.load.getPeak() > minCapacityBps || isBurst)
@@ -128,13 +127,13 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 func (n *Node) recordPortQueue(sent *path, queue measurement, isOverflow, isCertain bool) {
 	port := &n.ports[sent.provider].outbound
 	if port.reporter != sent && (port.queue.measuredAt-queue.measuredAt).Abs() < maxQueueDuration {
-		queue, isCertain = queue.combineWith(port.queue), true
+		queue.rateBps, isCertain = (queue.rateBps+port.queue.rateBps)/2, true
 	}
 	if port.queue, port.reporter = queue, sent; !isCertain {
 		return
 	}
-	previousBps := port.estimate.getCapacity()
-	if port.recordQueue(queue, isOverflow); port.estimate.getCapacity() > previousBps*fullUtilization {
+	previousBps := port.getCapacity()
+	if port.recordQueue(queue, isOverflow); port.getCapacity() > previousBps*fullUtilization {
 		return
 	}
 	for _, peer := range n.peers { // The port's queues may have been attributed to its paths.

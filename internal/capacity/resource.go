@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// maxProvenUtilization is the load, over a lower bound of the capacity, that needs no harder test.
-	// Padding adds 2 points to it.
-	maxProvenUtilization = 0.825
-	// After maxProofAge, two tests have been inconclusive.
-	maxProofAge = 21 * testPeriod / 8
-	// The margin then rises by marginRise per update. Otherwise it falls by marginFall.
-	marginRise, marginFall, maxMargin = 0.02, 0.001, 0.12
-	// busyUtilization is the load from which a port tests its small paths too, and sends allowances.
+	// A link is in doubt after doubtTimeout without a conclusive measurement, which is two tests.
+	doubtTimeout = 21 * testPeriod / 8
+	// minDoubtUtilization is the least limit of a link in doubt. A full link that does not overflow
+	// still has route.TargetUtilization of its capacity, and this is under 85% of that.
+	minDoubtUtilization = 0.675
+	// conclusiveMargin is how far under the policer's utilization a lower bound must place the load.
+	conclusiveMargin = 0.015
+	// busyUtilization is the load from which a port tests its small paths too, and sends rate grants.
 	busyUtilization = 0.4
 )
 
@@ -25,16 +25,22 @@ var testBoosts = [...]float64{1 / route.TargetUtilization, 1.4, 1.7}
 
 // resource is a path or one direction of a port, at the PoP that limits its load.
 //
-// A load test either proves that the load is under the limit, or builds a queue that gives the
-// capacity. If timing noise hides both, the next test has a higher level.
+// A load test is conclusive if it gives a lower bound of the capacity under which the load is within
+// the limit. Otherwise the next test has a higher level, and then that bound limits bulk.
 type resource struct {
 	// load excludes padding.
 	load, padding loadMeter
 	estimate      estimate
-	// provenAt is the time of the last conclusive test.
-	provenAt time.Duration
-	// margin is the fraction of the capacity by which the limit is lower, because tests are inconclusive.
-	margin float64
+	// bounds holds the highest lower bound of each recent testPeriod.
+	bounds       [3]measurement
+	conclusiveAt time.Duration
+	// withheldFraction of the declared capacity is leased to other processes.
+	withheldFraction float64
+}
+
+// getCapacity returns the rate from which all limits, rate grants and load tests are derived.
+func (r *resource) getCapacity() float64 {
+	return min(r.estimate.getCapacity(), r.estimate.declaredBps*(1-r.withheldFraction))
 }
 
 // updateRates takes cumulative byte counts.
@@ -42,39 +48,74 @@ func (r *resource) updateRates(now, elapsed time.Duration, loadBytes, paddedByte
 	r.load.update(loadBytes, elapsed)
 	r.padding.update(paddedBytes, elapsed)
 	if r.load.getRate() < minCapacityBps && !r.estimate.isReduced() {
-		r.provenAt = now
-	}
-	if now-r.provenAt > maxProofAge {
-		r.margin = min(r.margin+marginRise, maxMargin)
-	} else {
-		r.margin = max(r.margin-marginFall, 0)
+		r.conclusiveAt = now
 	}
 }
 
 func (r *resource) recordQueue(queue measurement, isUrgent bool) {
-	// A link that is slower than its load overflows.
-	if !isUrgent && queue.rateBps*healthyFactor < r.load.getSustained() || !r.estimate.recordQueue(queue, isUrgent) {
-		return
+	if isUrgent || queue.rateBps > r.load.getSustained()*(1+tolerance) { // A link that is slower than its load overflows.
+		r.estimate.recordQueue(queue, isUrgent)
 	}
-	if r.provenAt = max(r.provenAt, queue.measuredAt); queue.relativeError < tolerance {
-		r.margin = 0
+	// A bound is about a datagram short of the capacity, so a full link may need a queue to confirm it.
+	if capacityBps := r.getCapacity(); queue.rateBps > capacityBps*(1-tolerance/2) && r.getRecentBound(queue.measuredAt) > capacityBps*healthyFactor {
+		r.conclusiveAt = max(r.conclusiveAt, queue.measuredAt)
 	}
 }
 
 func (r *resource) recordBound(bound measurement) {
+	if bound.rateBps == 0 {
+		return
+	}
 	r.estimate.recordBound(bound)
-	if r.load.getSustained() < bound.rateBps*maxProvenUtilization {
-		r.provenAt = max(r.provenAt, bound.measuredAt)
+	period := uint(bound.measuredAt / testPeriod)
+	if stored := &r.bounds[period%uint(len(r.bounds))]; bound.rateBps > stored.rateBps || bound.measuredAt-stored.measuredAt > testPeriod {
+		*stored = bound
+	}
+	if r.getTestedLoad(bound.measuredAt, r.load.getMean()) < bound.rateBps*(r.getMaxUtilization()-conclusiveMargin) {
+		r.conclusiveAt = max(r.conclusiveAt, bound.measuredAt)
 	}
 }
 
+func (r *resource) getRecentBound(now time.Duration) (rateBps float64) {
+	for _, bound := range r.bounds {
+		if now-bound.measuredAt < doubtTimeout {
+			rateBps = max(rateBps, bound.rateBps)
+		}
+	}
+	return rateBps
+}
+
+func (r *resource) isInDoubt(now time.Duration) bool { return now-r.conclusiveAt > doubtTimeout }
+
+// getTestedLoad returns loadBps, or the planned load if doubt may be what limits the link. A test of
+// the limited load would end the doubt, and the excess would return.
+func (r *resource) getTestedLoad(now time.Duration, loadBps float64) float64 {
+	const limitedFraction = 0.9
+	if !r.isInDoubt(now) || loadBps+r.padding.getMean() < r.getCapacity()*minDoubtUtilization*limitedFraction {
+		return loadBps
+	}
+	return max(loadBps, r.getCapacity()*(route.TargetUtilization-r.getSlack()))
+}
+
+// getSlack returns the fraction of the capacity that bulk leaves for the error of the estimate.
+func (r *resource) getSlack() float64 {
+	if r.estimate.isReduced() {
+		return route.MeasuredCapacitySlack
+	}
+	return 0
+}
+
+// getMaxUtilization includes padding, of which a reduced link has more.
+func (r *resource) getMaxUtilization() float64 { return policerUtilization - r.getSlack()*2/3 }
+
 // getTestLevel returns an index of testBoosts. The tests of a reduced link exceed its estimate, to
-// find the end of the cut.
+// find the end of the cut. A test that has built a queue needs no higher level.
 func (r *resource) getTestLevel(now time.Duration) int {
-	switch age := now - r.provenAt; {
-	case age > maxProofAge || r.estimate.isReduced() && r.estimate.hasRisen:
+	isUncertain := r.isInDoubt(now) || r.estimate.isReduced()
+	switch {
+	case isUncertain && now-r.estimate.candidate.measuredAt > doubtTimeout:
 		return 2
-	case age > maxProofAge-testPeriod || r.estimate.isReduced():
+	case isUncertain || r.isInDoubt(now+testPeriod):
 		return 1
 	}
 	return 0
@@ -82,24 +123,27 @@ func (r *resource) getTestLevel(now time.Duration) int {
 
 // getMaxPadding returns the padding that gives a test of level the rate that it has on a full link.
 func (r *resource) getMaxPadding(level int) float64 {
-	return max(r.estimate.getCapacity()*route.TargetUtilization*testBoosts[level]-r.load.getRate(), 0)
+	return max(r.getCapacity()*route.TargetUtilization*testBoosts[level]-r.load.getRate(), 0)
 }
 
 // getPadding returns the rate that the next test adds to the load.
 func (r *resource) getPadding(now time.Duration) float64 {
-	level := r.getTestLevel(now)
+	level, loadBps := r.getTestLevel(now), r.load.getRate()
 	if r.estimate.isReduced() {
 		return r.getMaxPadding(level)
 	}
-	return min(r.load.getRate()*(testBoosts[level]-1), r.getMaxPadding(level))
+	return min(r.getTestedLoad(now, loadBps)*testBoosts[level]-loadBps, r.getMaxPadding(level))
 }
 
-func (r *resource) isBusy() bool { return r.load.getPeak() > r.estimate.getCapacity()*busyUtilization }
+func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*busyUtilization }
 
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
-	capacityBps := r.estimate.getCapacity()
-	limitBps := capacityBps*(guardUtilization-r.margin) - guardMarginBps
+	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
+	limitBps := capacityBps*utilization - policerMarginBps
+	if r.isInDoubt(now) {
+		limitBps = min(limitBps, max(r.getRecentBound(now)*(utilization-conclusiveMargin)-policerMarginBps, capacityBps*minDoubtUtilization))
+	}
 	// The padding of the last second is less than that of the next if the level has risen.
 	const dutyCycle = float64(testDuration) / float64(time.Second)
 	nextPaddingBps := (r.getPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle

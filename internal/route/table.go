@@ -9,8 +9,12 @@ import (
 )
 
 // TargetUtilization is the load up to which routes are planned. The 4 points below the 85% limit
-// absorb load tests and errors in measured demand and capacity.
+// absorb load tests and errors in measured demand.
 const TargetUtilization = 0.808
+
+// MeasuredCapacitySlack is the fraction of a measured capacity by which bulk stays under
+// TargetUtilization. The link then runs between 65% and 85% if the measurement is within 10%.
+const MeasuredCapacitySlack = 0.09
 
 // Table is one ingress PoP's part of an epoch. It is immutable once published.
 type Table struct {

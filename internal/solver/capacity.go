@@ -30,6 +30,11 @@ func (r resource) getSpareBps(utilization float64) float64 {
 	return r.capacityBps*utilization - r.loadBps
 }
 
+// reserveRate withholds up to rateBps of the spare capacity.
+func (r *resource) reserveRate(rateBps float64) {
+	r.loadBps += min(rateBps, max(r.getSpareBps(targetUtilization), 0))
+}
+
 // network is a graph with the load placed on it so far.
 type network struct {
 	*graph
@@ -63,8 +68,25 @@ func (n *network) reserveLossProbes() {
 		}
 		pairIndex := index / n.ProviderCount
 		for _, resourceIndex := range n.getHopResources(pairIndex/n.popCount, pairIndex%n.popCount, index%n.ProviderCount) {
-			reserved := &n.resources[resourceIndex]
-			reserved.loadBps += min(callBps, max(reserved.getSpareBps(targetUtilization), 0))
+			n.resources[resourceIndex].reserveRate(callBps)
+		}
+	}
+}
+
+// reserveSlack must follow the latency classes too, which may use all of a measured capacity.
+func (n *network) reserveSlack() {
+	reserveIf := func(isMeasured bool, index int) {
+		if isMeasured {
+			n.resources[index].reserveRate(n.resources[index].capacityBps * route.MeasuredCapacitySlack)
+		}
+	}
+	for index := range n.Paths {
+		reserveIf(n.Paths[index].IsMeasured, index)
+	}
+	for pop := range n.PoPs {
+		for provider, port := range n.PoPs[pop].Ports[:n.ProviderCount] {
+			reserveIf(port.IsOutboundMeasured, n.getOutboundIndex(pop, provider))
+			reserveIf(port.IsInboundMeasured, n.getInboundIndex(pop, provider))
 		}
 	}
 }

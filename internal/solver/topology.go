@@ -28,12 +28,16 @@ type Path struct {
 	Suspect bool
 	// HasRecovered marks a path that has just come up, or become much faster.
 	HasRecovered bool
+	// IsMeasured marks a CapacityBps that is an estimate, and not the declared value.
+	IsMeasured bool
 }
 
 // Port is a PoP's connection to one provider.
 type Port struct {
 	OutboundBps, InboundBps float64
-	Drained                 bool
+	// These are like Path.IsMeasured.
+	IsOutboundMeasured, IsInboundMeasured bool
+	Drained                               bool
 }
 
 // PoP is a node of the topology.

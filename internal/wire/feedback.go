@@ -18,10 +18,10 @@ const (
 	FeedbackOverflow
 	// FeedbackBurstRequest asks for a burst, because the capacity may not be what the sender assumes.
 	FeedbackBurstRequest
-	// FeedbackAllowance gives the path's share of an inbound port, which binds unplanned bulk, and of
+	// FeedbackGrant gives the path's share of an inbound port, which binds unplanned bulk, and of
 	// that port's next load test.
-	FeedbackAllowance
-	// FeedbackBackoff is an allowance that binds all bulk, because the port is over its limit.
+	FeedbackGrant
+	// FeedbackBackoff is a rate grant that binds all bulk, because the port is over its limit.
 	FeedbackBackoff
 	// FeedbackBackup gives the peer a copy of a PoP's estimates of its port and of its path to that peer.
 	FeedbackBackup
@@ -34,8 +34,6 @@ type LoadFeedback struct {
 	Kind                                        FeedbackKind
 	Provider                                    ProviderID
 	PathKbps, OutboundPortKbps, InboundPortKbps uint32
-	// These are the probable errors of the rates of a queue.
-	PathErrorPermille, PortErrorPermille uint8
 	// The test of the inbound port needs PaddingKbps on this path, and permits MaxPaddingKbps.
 	PaddingKbps, MaxPaddingKbps uint32
 	// SendTime is when the measured datagrams were sent, on their sender's clock.

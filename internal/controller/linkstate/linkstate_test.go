@@ -167,7 +167,7 @@ func TestPortFailureTakesOutBothDirectionsUntilPeersHaveTested(t *testing.T) {
 	assert.Equal(t, solver.PathDown, measured.Path(0, 2, 1).State)
 	assert.Equal(t, solver.PathDown, measured.Path(2, 0, 1).State)
 	assert.Equal(t, solver.PathUp, measured.Path(2, 1, 1).State)
-	assert.Equal(t, solver.Port{OutboundBps: 1e9, InboundBps: 5e6}, measured.PoPs[0].Ports[2])
+	assert.Equal(t, solver.Port{OutboundBps: 1e9, InboundBps: 5e6, IsInboundMeasured: true}, measured.PoPs[0].Ports[2])
 	measured = f.runReports(portConfirmationTime)
 	assert.Equal(t, solver.PathDown, measured.Path(0, 2, 1).State)
 	assert.Equal(t, solver.PathUp, measured.Path(2, 0, 1).State)

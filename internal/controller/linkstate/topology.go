@@ -37,8 +37,8 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 		// Peers with idle paths take a second longer to notice a dead PoP than the first one.
 		pop.Suspect = state.lostAt.After(state.reportedAt) && now.Sub(state.lostAt) < ReportTimeout && !hasWideFailure
 		for provider, port := range state.ports {
-			lowerCapacity(&pop.Ports[provider].OutboundBps, port.measuredOutboundBps)
-			lowerCapacity(&pop.Ports[provider].InboundBps, port.measuredInboundBps)
+			pop.Ports[provider].IsOutboundMeasured = lowerCapacity(&pop.Ports[provider].OutboundBps, port.measuredOutboundBps)
+			pop.Ports[provider].IsInboundMeasured = lowerCapacity(&pop.Ports[provider].InboundBps, port.measuredInboundBps)
 		}
 	}
 	d.setReportedStates(topology, now)
@@ -51,10 +51,11 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 	return topology
 }
 
-func lowerCapacity(capacityBps *float64, measuredBps uint64) {
+func lowerCapacity(capacityBps *float64, measuredBps uint64) (isMeasured bool) {
 	if measuredBps > 0 {
 		*capacityBps = min(*capacityBps, float64(measuredBps))
 	}
+	return measuredBps > 0
 }
 
 func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
@@ -66,7 +67,7 @@ func (d *Database) setReportedStates(topology *solver.Topology, now time.Time) {
 				if hasPorts := path.CapacityBps > 0 && topology.PoPs[to].Ports[provider].InboundBps > 0; hasPorts {
 					path.State, path.HasRecovered = status.states[provider], hasRecovered
 					path.Suspect = pop.peers[to].isSuspect[provider] && !topology.PoPs[from].Headless
-					lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
+					path.IsMeasured = lowerCapacity(&path.CapacityBps, status.measuredBps[provider])
 				}
 			}
 		}

@@ -21,14 +21,19 @@ func (b *backbone) startFlows(kind trafficKind, count, source, destination int) 
 	return flows
 }
 
-// assertFullButUnderLimit waits until the network is stable, and then checks three seconds.
 func (b *backbone) assertFullButUnderLimit(bottleneck queueKey) {
+	b.t.Helper()
+	b.assertUtilization(bottleneck, 0.8)
+}
+
+// assertUtilization waits until the network is stable, and then checks three seconds.
+func (b *backbone) assertUtilization(bottleneck queueKey, minUtilization float64) {
 	b.t.Helper()
 	time.Sleep(5 * time.Second)
 	for range 3 {
 		utilizations := b.network.measureUtilizations()
 		b.t.Logf("bottleneck at %.1f%%", 100*utilizations[bottleneck])
-		assert.GreaterOrEqual(b.t, utilizations[bottleneck], 0.8)
+		assert.GreaterOrEqual(b.t, utilizations[bottleneck], minUtilization)
 		for key, utilization := range utilizations {
 			assert.LessOrEqual(b.t, utilization, 0.85, "%+v", key)
 		}
@@ -66,7 +71,7 @@ func TestBulkFollowsAnUnannouncedCapacity(t *testing.T) {
 					test.startFlows(b)
 					b.assertFullButUnderLimit(test.bottleneck)
 					undo := b.network.applyFault("{" + test.fault + ", providers: a, capacity_mbps: " + capacityMbps + "}")
-					b.assertFullButUnderLimit(test.bottleneck)
+					b.assertUtilization(test.bottleneck, 0.65)
 					undo()
 					b.assertFullButUnderLimit(test.bottleneck)
 				})

@@ -6,7 +6,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// backoffDuration is how long allowances bind planned traffic after the port was at its limit.
+// backoffDuration is how long rate grants bind planned traffic after the port was at its limit.
 const backoffDuration = 2 * time.Second
 
 // divideInboundPort tells each tested path its share of the port's limit and of its next load test.
@@ -16,15 +16,23 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 	kind := port.divideLimit(now, shares)
 	for _, share := range shares {
 		output.addFeedback(share.path, wire.LoadFeedback{
-			Kind: kind, PathKbps: toKbps(share.inbound.allowanceBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
+			Kind: kind, PathKbps: toKbps(share.inbound.grantBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
 		})
+		share.inbound.wasTested = false
+	}
+	// An idle path that has an estimate of its own is tested too, and must not overflow a reduced port.
+	for _, peer := range n.peers {
+		if received := &peer.paths[provider]; received.inbound.wasTested && port.estimate.isReduced() {
+			spareKbps := toKbps(max(port.getCapacity()-port.load.getRate(), 0) / 2)
+			output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackGrant, PathKbps: spareKbps, MaxPaddingKbps: spareKbps})
+		}
 	}
 }
 
-// divideLimit gives each loaded path an allowance.
+// divideLimit gives each loaded path a rate grant.
 func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
 	const bindingFactor, steadyFactor, usedFraction = 0.995, 0.9, 0.8
-	limitBps, kind := p.getLimit(now), wire.FeedbackAllowance
+	limitBps, kind := p.getLimit(now), wire.FeedbackGrant
 	if p.load.getSustained() > limitBps || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
 		p.backoffUntil = now + backoffDuration
 	}
@@ -36,7 +44,7 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.Fe
 		}
 	}
 	spareBps, loadedBps, limitedCount := limitBps-getLoad(&p.load), 1.0, 0
-	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.allowanceBps*usedFraction }
+	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }
 	for _, received := range loaded {
 		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
 			limitedCount++
@@ -45,14 +53,14 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.Fe
 	for _, received := range loaded {
 		state := &received.inbound
 		switch pathBps := getLoad(&state.load); {
-		case kind != wire.FeedbackAllowance && spareBps < 0: // All bulk obeys, so the allowances sum to the limit.
-			state.allowanceBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
-		case kind != wire.FeedbackAllowance && isLimited(state):
-			state.allowanceBps = pathBps + spareBps/float64(limitedCount)
+		case kind != wire.FeedbackGrant && spareBps < 0: // All bulk obeys, so the rate grants sum to the limit.
+			state.grantBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
+		case kind != wire.FeedbackGrant && isLimited(state):
+			state.grantBps = pathBps + spareBps/float64(limitedCount)
 		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
-			state.allowanceBps = max(pathBps+spareBps, pathBps*2/3)
-		default: // An allowance takes effect an update and a round trip late, so it grows by only half of the spare rate.
-			state.allowanceBps = pathBps + spareBps/float64(2*len(loaded))
+			state.grantBps = max(pathBps+spareBps, pathBps*2/3)
+		default: // A rate grant takes effect an update and a round trip late, so it grows by only half of the spare rate.
+			state.grantBps = pathBps + spareBps/float64(2*len(loaded))
 		}
 	}
 	return kind

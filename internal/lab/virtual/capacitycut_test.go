@@ -1,0 +1,102 @@
+package virtual
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+var (
+	firstCutSeed = flag.Int64("first-cut-seed", 0, "first seed of TestRandomCapacityCuts")
+	cutCount     = flag.Int64("cut-count", 12, "number of seeds of TestRandomCapacityCuts; 12 cover each bottleneck under each condition")
+)
+
+// capacityCut is an unannounced reduction of a saturated path or port.
+type capacityCut struct {
+	name       string
+	options    backboneOptions
+	pairs      [][2]int
+	bottleneck queueKey
+	// declaredMbps is the capacity of bottleneck before faults.
+	declaredMbps float64
+	faults       []string
+}
+
+func newCapacityCut(seed int64) capacityCut {
+	random := rand.New(rand.NewPCG(uint64(seed), 4))
+	cut := capacityCut{declaredMbps: 10 + 14*random.Float64()}
+	cut.options = backboneOptions{
+		seed: seed, popCount: 3 + random.IntN(5), pathMbps: 100, portMbps: cut.declaredMbps,
+		initialFaults: []string{"{action: set_paths, providers: [b, c, d], down: true}"},
+	}
+	selector, peerCount := "action: set_port, pop: iad", 1+random.IntN(cut.options.popCount-1)
+	switch seed % 3 {
+	case 0:
+		cut.name, cut.bottleneck, cut.pairs = "path", queueKey{iad, lhr, 0}, [][2]int{{iad, lhr}}
+		cut.options.popCount, cut.options.pathMbps, cut.options.portMbps = 2+random.IntN(2), cut.declaredMbps, 200
+		selector = "action: set_paths, from: iad, to: lhr"
+	case 1:
+		cut.name, cut.bottleneck = "inbound", queueKey{anyPoP, iad, 0}
+		for peer := range peerCount {
+			cut.pairs = append(cut.pairs, [2]int{peer + 1, iad})
+		}
+	default:
+		cut.name, cut.bottleneck = "outbound", queueKey{iad, anyPoP, 0}
+		for peer := range peerCount {
+			cut.pairs = append(cut.pairs, [2]int{iad, peer + 1})
+		}
+	}
+	capacityMbps := cut.declaredMbps * (0.8 + 0.18*random.Float64()) // The load still fits.
+	if random.IntN(3) == 0 {
+		capacityMbps = cut.declaredMbps * (0.3 + 0.5*random.Float64())
+	}
+	condition := [...]string{"clean", "jitter", "slow", "batching"}[seed/3%4]
+	switch condition {
+	case "jitter":
+		jitter := fmt.Sprintf("{action: set_paths, from: iad, jitter_ms: %d}", 10+random.IntN(11))
+		if random.IntN(2) == 0 {
+			cut.options.initialFaults = append(cut.options.initialFaults, jitter)
+		} else {
+			cut.faults = append(cut.faults, jitter)
+		}
+	case "slow":
+		capacityMbps = 1 + 2*random.Float64()
+	case "batching":
+		cut.options.host = batchingHost
+	}
+	cut.name = fmt.Sprintf("%d %s %s %.1f to %.1f", seed, cut.name, condition, cut.declaredMbps, capacityMbps)
+	cut.faults = append(cut.faults, fmt.Sprintf("{%s, capacity_mbps: %.2f}", selector, capacityMbps))
+	return cut
+}
+
+func TestRandomCapacityCuts(t *testing.T) {
+	t.Parallel()
+	for offset := range *cutCount {
+		cut := newCapacityCut(*firstCutSeed + offset)
+		t.Run(cut.name, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, cut.options, func(b *backbone) {
+				for _, pair := range cut.pairs {
+					b.startFlows(backup, 1+int(1.6*cut.declaredMbps)/len(cut.pairs), pair[0], pair[1])
+				}
+				time.Sleep(3*time.Second + time.Duration(b.random.Int64N(int64(time.Second))))
+				for _, fault := range cut.faults {
+					b.network.applyFault(fault)
+				}
+				time.Sleep(stableTime)
+				percents, meanPercent := make([]float64, 10), 0.0
+				for second := range percents {
+					percents[second] = 100 * b.network.measureUtilizations()[cut.bottleneck]
+					meanPercent += percents[second] / float64(len(percents))
+					assert.LessOrEqual(b.t, percents[second], 85.0, "utilization in stable second %d", second)
+				}
+				b.t.Logf("%s: utilization in percent: %.1f", cut.name, percents)
+				assert.GreaterOrEqual(b.t, meanPercent, 65.0, "mean utilization")
+			})
+		})
+	}
+}
