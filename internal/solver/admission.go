@@ -1,5 +1,10 @@
 package solver
 
+import (
+	"math"
+	"slices"
+)
+
 // limitLatencyDemands caps the demands of all latency classes at their max-min fair share of the
 // network, whatever their priority. Otherwise one tenant that marks everything as the highest class
 // would take the capacity of every call. The ingress demotes what exceeds the cap.
@@ -22,7 +27,39 @@ func (s *solution) limitLatencyDemands() {
 	for index, share := range shares {
 		if p := originals[index]; share.isUnsatisfied() {
 			fraction := max(share.placedBps, 1e3) / share.demandBps
-			p.demandBps, p.flowBps, p.isLimited = p.demandBps*fraction, p.flowBps*fraction, true
+			p.demandBps, p.flowBps, p.excessBps = p.demandBps*fraction, p.flowBps*fraction, p.demandBps*(1-fraction)
+			s.cappedPlacements = append(s.cappedPlacements, p)
+		}
+	}
+}
+
+// placeLatencyExcess sends over degraded paths what the ingress of a capped demand would drop. New
+// routes get no second copy.
+func (s *solution) placeLatencyExcess() {
+	if len(s.cappedPlacements) == 0 || !slices.ContainsFunc(s.Paths, func(path Path) bool { return path.State == PathDegraded }) {
+		return
+	}
+	search := newSearcher(s.network)
+	for _, p := range s.cappedPlacements {
+		p.demandBps += p.excessBps
+		for index, a := range p.allocations {
+			p.allocations[index].savedBps = a.rateBps
+			search.allocateFlows(p, index, a.previousBps-a.rateBps, evictionUtilization)
+		}
+	}
+	for _, p := range s.cappedPlacements {
+		for p.isUnsatisfied() {
+			q := p.newQuery(min(p.flowBps, p.demandBps-p.placedBps), targetUtilization)
+			q.costLimit = p.shortestCost.getNextMultiple(drainedCost)
+			list, _ := search.findRoute(&q)
+			index := p.ensureAllocation(list)
+			if index < 0 {
+				break
+			}
+			s.allocate(p, index, min(p.demandBps-p.placedBps, max(math.Floor(s.routeSpareBps(&list, targetUtilization)/p.flowBps), 1)*p.flowBps))
+		}
+		for _, a := range p.allocations {
+			s.addLoad(&a.secondCopy, a.rateBps-a.savedBps)
 		}
 	}
 }

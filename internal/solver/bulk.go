@@ -13,10 +13,6 @@ const (
 	minGainFraction = 0.01
 	// roundingBps absorbs the rounding of planned rates to integers, on up to maxRoutes routes.
 	roundingBps = maxRoutes
-	// A solve runs at most maxBulkRounds, and fewer if they would visit more than bulkWorkLimit
-	// demands. The next solve continues from its result.
-	maxBulkRounds = 32
-	bulkWorkLimit = 10_000
 )
 
 // bulkPlacer divides spare capacity among the demands of one bandwidth class.
@@ -34,10 +30,19 @@ type bulkPlacer struct {
 // more. A step that gains too little is undone, so a solve of its own result changes nothing.
 func (s *searcher) placeBulkClass(placements []*placement) {
 	b := &bulkPlacer{s, placements, s.computeTransitWeights(placements), minGainFraction}
-	for _, p := range placements {
-		b.restoreAllocations(&filling{placement: p, allowsTransit: true}, p.demandBps)
+	roundCount := countRounds(placements)
+	var initialResources []resource
+	if roundCount > 1 {
+		initialResources = slices.Clone(s.resources)
 	}
-	for range min(1+bulkWorkLimit/(1+len(placements)), maxBulkRounds) {
+	for round := range roundCount {
+		copy(s.resources, initialResources)
+		for _, p := range placements {
+			if round > 0 {
+				p.resetToPublishedRates()
+			}
+			b.restoreAllocations(&filling{placement: p, allowsTransit: true}, p.demandBps)
+		}
 		hasChanged := b.tryFilling(b.listUnsatisfied(), func(*placement, int) {})
 		if slices.ContainsFunc(placements, (*placement).isUnsatisfied) {
 			hasChanged = b.tryFilling(placements, b.releaseAllocation) || hasChanged
@@ -50,6 +55,18 @@ func (s *searcher) placeBulkClass(placements []*placement) {
 		if !hasChanged {
 			return
 		}
+	}
+}
+
+// resetToPublishedRates gives p the state in which the next solve would start. Filling amplifies a
+// rounding error, so only a round that starts from exactly that state shows that it is a fixed point.
+func (p *placement) resetToPublishedRates() {
+	const maxFloatErrorBps = 1e-3
+	p.allocations, p.placedBps = slices.DeleteFunc(p.allocations, allocation.isUnused), 0
+	for index := range p.allocations {
+		a := &p.allocations[index]
+		a.rateBps = math.Floor(a.rateBps + maxFloatErrorBps) // The sum must not exceed the demand.
+		a.previousBps, a.rateBps, a.savedBps = float64(a.getPublishedRate()), 0, 0
 	}
 }
 
@@ -114,8 +131,11 @@ func (b *bulkPlacer) moveDetour(p *placement, index int) {
 	if _, transit, _ := moved.list.getHop(0); transit == p.target || b.transitWeights[transit] > 0 || moved.rateBps < p.flowBps {
 		return
 	}
-	b.releaseAllocation(p, index)
 	q := p.newQuery(p.flowBps, targetUtilization)
+	if p.hasRoutePerFlow() { // No flow is left for the second part of a split.
+		q.spareBps = moved.rateBps
+	}
+	b.releaseAllocation(p, index)
 	list, _ := b.findWidestTransitRoute(&q)
 	if targetIndex := p.ensureAllocation(list); targetIndex >= 0 {
 		rateBps := moved.rateBps

@@ -34,8 +34,8 @@ type placement struct {
 	flowBps     float64
 	flowCount   int
 	allocations []allocation
-	// isLimited is set when demandBps has been cut to a fair share.
-	isLimited bool
+	// excessBps is what the limit to a fair share has removed from demandBps.
+	excessBps float64
 }
 
 // allocation is the part of a demand on one route.
@@ -46,6 +46,8 @@ type allocation struct {
 	previousBps float64
 	// savedBps is the rate to return to if a tentative change is undone.
 	savedBps float64
+	// installedBps is the planned rate of the route in Input.Previous.
+	installedBps float64
 }
 
 // maxRoutes bounds the size of an entry.
@@ -61,8 +63,9 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 	result.allocations = make([]allocation, 0, len(previous.Routes))
 	for _, installed := range previous.Routes {
 		if list := s.decodeList(installed.Segments); s.computeCost(&list) < p.getCostLimit() && !s.needsReplacement(class, p, &list) {
+			rateBps := float64(installed.PlannedBps)
 			result.allocations = append(result.allocations,
-				allocation{list: list, secondCopy: s.decodeList(installed.SecondCopy), previousBps: float64(installed.PlannedBps)})
+				allocation{list: list, secondCopy: s.decodeList(installed.SecondCopy), previousBps: rateBps, installedBps: rateBps})
 		}
 	}
 	if len(result.allocations) > flowCount {
@@ -98,6 +101,14 @@ func (p *placement) ensureAllocation(list hopList) int {
 const minRateBps = 0.5
 
 func (a allocation) isUnused() bool { return a.rateBps < minRateBps }
+
+// getPublishedRate returns the planned rate for the table, which rounding errors do not change.
+func (a *allocation) getPublishedRate() uint64 {
+	if a.installedBps > 0 && !a.isUnused() && math.Abs(a.rateBps-a.installedBps) <= roundingBps {
+		return uint64(a.installedBps)
+	}
+	return uint64(a.rateBps + 0.5)
+}
 
 // allocate adds rateBps, which may be negative, to one allocation of p and to the network's load.
 func (n *network) allocate(p *placement, index int, rateBps float64) {

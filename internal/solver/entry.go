@@ -2,7 +2,6 @@ package solver
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -80,12 +79,9 @@ func (s *solution) appendRoutes(routes []route.Route, class Class, p *placement,
 	hasNewRoute := false
 	for index := range p.allocations {
 		a := &p.allocations[index]
-		built := route.Route{Segments: s.encodeList(&a.list), SecondCopy: s.encodeList(&a.secondCopy), PlannedBps: uint64(a.rateBps + 0.5)}
+		built := route.Route{Segments: s.encodeList(&a.list), SecondCopy: s.encodeList(&a.secondCopy), PlannedBps: a.getPublishedRate()}
 		installed, isInstalled := findInstalledRoute(previous, built.Segments)
 		hasNewRoute = hasNewRoute || !isInstalled
-		if installed.PlannedBps > 0 && !a.isUnused() && math.Abs(a.rateBps-float64(installed.PlannedBps)) <= roundingBps {
-			built.PlannedBps = installed.PlannedBps
-		}
 		switch {
 		case class.IsBulk:
 			headroomBps := s.computeHeadroom(p, a)
@@ -93,7 +89,9 @@ func (s *solution) appendRoutes(routes []route.Route, class Class, p *placement,
 				continue
 			}
 			built.LimitBps = selectLimit(built.PlannedBps, headroomBps, installed.LimitBps)
-		case p.isLimited:
+		case a.isUnused():
+			continue
+		case p.excessBps > 0:
 			built.LimitBps = built.PlannedBps
 		case len(p.allocations) > 1:
 			// Exactly the planned number of flows fits, even if their measured rates vary.
@@ -103,7 +101,9 @@ func (s *solution) appendRoutes(routes []route.Route, class Class, p *placement,
 		}
 		routes = append(routes, built)
 	}
-	if hasNewRoute && !class.IsBulk { // Otherwise noise could reorder routes of similar delay.
+	// Without a new route, noise could reorder those of similar delay. The routes of an excess stay
+	// last, because the next solve restores the fair share from the first ones.
+	if hasNewRoute && !class.IsBulk && p.excessBps == 0 {
 		slices.SortStableFunc(routes, func(left, right route.Route) int {
 			leftList, rightList := s.decodeList(left.Segments), s.decodeList(right.Segments)
 			return cmp.Compare(s.computeCost(&leftList), s.computeCost(&rightList))

@@ -32,14 +32,14 @@ func (f *filling) allowsRoute(index int) bool {
 	return f.allowsTransit || f.allocations[index].list.hopCount == 1
 }
 
-func (f *filling) hasRoutePerFlow() bool {
+func (p *placement) hasRoutePerFlow() bool {
 	routeCount := 0
-	for index := range f.allocations {
-		if !f.allocations[index].isUnused() {
+	for index := range p.allocations {
+		if !p.allocations[index].isUnused() {
 			routeCount++
 		}
 	}
-	return routeCount >= f.flowCount
+	return routeCount >= p.flowCount
 }
 
 // fillProgressively raises a common rate level and gives each demand capacity up to it, which
@@ -128,6 +128,9 @@ func (b *bulkPlacer) growPlacement(f *filling, targetBps float64) {
 
 func (b *bulkPlacer) growAllocation(f *filling, index int, targetBps float64) {
 	const minSpareBps = 1e3
+	if f.allocations[index].isUnused() && f.hasRoutePerFlow() {
+		return
+	}
 	if spareBps := b.routeSpareBps(&f.allocations[index].list, targetUtilization); spareBps > minSpareBps {
 		b.allocate(f.placement, index, min(targetBps-f.placedBps, spareBps))
 	}
@@ -144,10 +147,13 @@ func (b *bulkPlacer) openRoute(f *filling) bool {
 			fractionBps = f.computeFraction(a.rateBps)
 		}
 	}
-	if f.hasRoutePerFlow() {
-		fractionBps = f.allocations[f.currentIndex].rateBps
-	}
 	hasUnassignedFlow := assignedFlowCount < f.flowCount
+	if f.hasRoutePerFlow() {
+		if f.allocations[f.currentIndex].isUnused() {
+			return false
+		}
+		fractionBps, hasUnassignedFlow = f.allocations[f.currentIndex].rateBps, false
+	}
 	minSpareBps := max(f.placedBps*minGainFraction/4, 2e3)
 	if !hasUnassignedFlow {
 		minSpareBps += fractionBps * incumbentAdvantage

@@ -26,10 +26,31 @@ const (
 	maxImprovementRounds = 16
 )
 
-// placeLatencyClass puts whole flows on the shortest route with spare capacity. Each placement is
-// counted before the next one is chosen, so a small path attracts only what fits. It reports
-// whether some flows fit nowhere.
+// placeLatencyClass reports whether some flows fit nowhere. An overflow can take a link past
+// evictionUtilization, and the flows that the next solve would evict for that move in this one.
 func (s *searcher) placeLatencyClass(class Class, placements []*placement) (isOverloaded bool) {
+	for round := 1; ; round++ {
+		hasOverflow, isOverloaded := s.runLatencyRound(class, placements)
+		if !hasOverflow || round == countRounds(placements) || !slices.ContainsFunc(placements, (*placement).hasMovedFlows) {
+			return isOverloaded
+		}
+		for _, p := range placements {
+			p.allocations = slices.DeleteFunc(p.allocations, allocation.isUnused)
+			for index, a := range p.allocations {
+				p.allocations[index].previousBps = a.rateBps
+				s.allocate(p, index, -a.rateBps)
+			}
+		}
+	}
+}
+
+func (p *placement) hasMovedFlows() bool {
+	return slices.ContainsFunc(p.allocations, func(a allocation) bool { return p.countFlows(a.rateBps-a.previousBps) != 0 })
+}
+
+// runLatencyRound puts whole flows on the shortest route with spare capacity. Each placement is
+// counted before the next one is chosen, so a small path attracts only what fits.
+func (s *searcher) runLatencyRound(class Class, placements []*placement) (hasOverflow, isOverloaded bool) {
 	placements = s.placeFlows(class, placements, evictionUtilization, targetUtilization)
 	for range maxImprovementRounds { // One demand's move may free capacity for an earlier one.
 		placements = slices.DeleteFunc(placements, s.isSettled)
@@ -41,10 +62,11 @@ func (s *searcher) placeLatencyClass(class Class, placements []*placement) (isOv
 			break
 		}
 	}
+	hasOverflow = slices.ContainsFunc(placements, (*placement).hasUnplacedFlows)
 	s.placeFlows(class, placements, overflowUtilization, overflowUtilization)
 	isOverloaded = slices.ContainsFunc(placements, (*placement).hasUnplacedFlows)
 	s.placeFlows(class, placements, unlimitedUtilization, unlimitedUtilization)
-	return isOverloaded
+	return hasOverflow, isOverloaded
 }
 
 // isSettled reports whether all flows of p are on routes that nothing could improve on.

@@ -1,6 +1,7 @@
 package solver_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -128,8 +129,14 @@ func checkBulkLimit(t *testing.T, input solver.Input, plan *solver.Plan) {
 	})
 	var bulkRoutes []route.Route
 	for ingress, demands := range input.Demands {
+		maxIdleBps := 0.0 // A nearly idle demand has under 1% of its route's capacity.
+		solvertest.VisitPaths(input.Topology, func(from, _, _ int, path *solver.Path) {
+			if from == int(ingress-1) {
+				maxIdleBps = max(maxIdleBps, path.CapacityBps/100)
+			}
+		})
 		for _, demand := range demands {
-			if entry := plan.Tables[ingress].Find(demand.Egress, demand.Class); demand.Class == solvertest.Bulk && entry != nil && entry.Routes[0].PlannedBps > 0 && demand.RateBps > 500e3 {
+			if entry := plan.Tables[ingress].Find(demand.Egress, demand.Class); demand.Class == solvertest.Bulk && entry != nil && entry.Routes[0].PlannedBps > 0 && demand.RateBps >= maxIdleBps {
 				require.LessOrEqual(t, len(entry.Routes), demand.FlowCount)
 				bulkRoutes = append(bulkRoutes, entry.Routes...)
 			}
@@ -207,8 +214,20 @@ func mutateInput(random *rand.Rand, input *solver.Input) {
 	}
 }
 
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestPropertiesOnRandomTopologies")
+	seedCount = flag.Uint64("seed-count", 40, "number of consecutive seeds of TestPropertiesOnRandomTopologies")
+)
+
+// regressionSeeds have each violated a property.
+var regressionSeeds = []uint64{54, 240, 1418, 1597, 1617, 1821, 3462, 3655, 3902, 4041, 4466, 5449, 7252, 10387, 17799, 23394, 23591, 26873}
+
 func TestPropertiesOnRandomTopologies(t *testing.T) {
-	for seed := range uint64(40) {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

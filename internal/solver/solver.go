@@ -50,6 +50,8 @@ type solution struct {
 	// These are indexed by getEntryIndex, and nil for a new entry and for an idle one.
 	previousEntries []*route.Entry
 	placements      []*placement
+	// cappedPlacements have an excess for placeLatencyExcess.
+	cappedPlacements []*placement
 	// withoutBulk has the load that a latency class cannot push aside.
 	withoutBulk *network
 	// bulkRouteCounts is indexed like resources.
@@ -93,12 +95,16 @@ func (s *solution) placeClasses() (isOverloaded bool) {
 	byPriority := slices.Clone(s.classes)
 	slices.SortStableFunc(byPriority, func(left, right Class) int { return cmp.Compare(right.Priority, left.Priority) })
 	s.withoutBulk = s.network
-	for _, class := range byPriority {
+	for index, class := range byPriority {
 		if class.IsBulk && s.withoutBulk == s.network {
 			s.withoutBulk = s.clone()
 			s.reserveLossProbes()
+			s.reserveSlack()
 		}
 		isOverloaded = s.placeClass(class) || isOverloaded
+		if !class.IsBulk && !slices.ContainsFunc(byPriority[index+1:], func(later Class) bool { return !later.IsBulk }) {
+			s.placeLatencyExcess()
+		}
 	}
 	return isOverloaded
 }
@@ -194,6 +200,13 @@ func (s *solution) listPlacements(class Class) []*placement {
 	return slices.DeleteFunc(placements, func(p *placement) bool { return p == nil })
 }
 
+// countRounds bounds the rounds in which a class approaches a fixed point. The next solve continues
+// from their result.
+func countRounds(placements []*placement) int {
+	const maxRoundCount, maxVisitedDemands = 32, 10_000
+	return min(1+maxVisitedDemands/(1+len(placements)), maxRoundCount)
+}
+
 func (s *solution) placeClass(class Class) (isOverloaded bool) {
 	search, placements := newSearcher(s.network), s.listPlacements(class)
 	if class.IsBulk {
@@ -202,7 +215,9 @@ func (s *solution) placeClass(class Class) (isOverloaded bool) {
 		isOverloaded = search.placeLatencyClass(class, placements)
 	}
 	for _, p := range placements {
-		p.allocations = slices.DeleteFunc(p.allocations, allocation.isUnused)
+		if p.excessBps == 0 || class.HasTwoCopies { // The excess may return to its routes.
+			p.allocations = slices.DeleteFunc(p.allocations, allocation.isUnused)
+		}
 	}
 	if class.HasTwoCopies {
 		search.placeSecondCopies(placements)

@@ -217,3 +217,25 @@ func TestBulkLeavesRoomForTheLossProbesOfACall(t *testing.T) {
 	f.addDemand(1, 2, solvertest.Voice, 1, 125e3)
 	assert.InDelta(t, aloneBps-225e3, f.solveEntry(1, 2, solvertest.Bulk).SumPlannedRates(), 1e3)
 }
+
+func TestOnlyBulkLeavesSlackUnderAMeasuredCapacity(t *testing.T) {
+	for class, expectedUtilization := range map[wire.ClassID]float64{solvertest.Voice: 0.808, solvertest.Bulk: 0.718} {
+		f := newFixture(solvertest.NewChain(2, 1e8, 1e9))
+		f.Topology.Path(0, 1, 0).IsMeasured = true
+		f.addDemand(1, 2, class, 3200, 100e3)
+		load := sumLoads(f.Topology, solver.Solve(f.Input), func(_ wire.ClassID, planned route.Route) uint64 { return planned.PlannedBps })
+		assert.InDelta(t, expectedUtilization, load.computeUtilization(0, 1, 0, 0), 0.005)
+	}
+}
+
+func TestCallsThatFitOnNoHealthyPathUseADegradedOne(t *testing.T) {
+	f := newFixture(solvertest.NewChain(2, 10e6, 1e9))
+	for provider := 1; provider < solvertest.ProviderCount; provider++ {
+		f.Topology.Path(0, 1, provider).State = solver.PathDegraded
+	}
+	f.addDemand(1, 2, solvertest.Voice, 150, 100e3)
+	assert.InDelta(t, 15e6, f.solveEntry(1, 2, solvertest.Voice).SumPlannedRates(), 1000)
+	clear(f.Demands)
+	f.addDemand(1, 2, solvertest.Voice, 90, 100e3)
+	assert.Len(t, f.solveEntry(1, 2, solvertest.Voice).Routes, 1)
+}
