@@ -50,6 +50,12 @@ func formatTrace(trace *vasterlinev1.TraceResponse) string {
 	summary := newTextTable("Flow", fmt.Sprintf("%s %s port %d to %s port %d, DSCP %s", flow.GetProtocol(),
 		flow.GetSourceAddress(), flow.GetSourcePort(), flow.GetDestinationAddress(), flow.GetDestinationPort(), flow.GetDscp()))
 	summary.addRow("Ingress", fmt.Sprintf("%s, revision %d", trace.Ingress, trace.Revision))
+	if trace.IngressMember != nil {
+		summary.addRow("Ingress member", *trace.IngressMember)
+	}
+	if trace.EgressMember != nil {
+		summary.addRow("Egress member", *trace.EgressMember)
+	}
 	summary.addRow("Rule", rule)
 	summary.addRow("Class", trace.Class)
 	summary.addRow("Epoch", trace.Epoch)

@@ -54,7 +54,12 @@ func JoinPoP(ctx context.Context, tokenText, configPath string, config *nodeconf
 	for _, replica := range response.Replicas {
 		enrollment.Replicas = append(enrollment.Replicas, &controlv1.ReplicaEndpoint{Id: replica.NodeId, Addresses: replica.Addresses})
 	}
-	addDeclaredPorts(config, response.Pop.GetPorts())
+	_, memberIndex, _ := vasterlinev1.ParseNodeName(response.Name)
+	for _, member := range response.Pop.ListMembers() {
+		if member.Index == memberIndex {
+			addDeclaredPorts(config, response.Pop.GetPorts(), member)
+		}
+	}
 	if err := cmp.Or(agent.SaveEnrollment(config.CredentialsDirectory, enrollment), nodeconfig.Write(configPath, config)); err != nil {
 		return err
 	}
@@ -64,10 +69,10 @@ func JoinPoP(ctx context.Context, tokenText, configPath string, config *nodeconf
 	return nil
 }
 
-func addDeclaredPorts(config *nodeconfig.PoP, declaredPorts []*vasterlinev1.Port) {
+func addDeclaredPorts(config *nodeconfig.PoP, declaredPorts []*vasterlinev1.Port, member *vasterlinev1.Member) {
 	for _, declared := range declaredPorts {
 		isConfigured := slices.ContainsFunc(config.Ports, func(port nodeconfig.PoPPort) bool { return port.Provider == declared.Provider })
-		if advertised, err := netip.ParseAddrPort(declared.Address); err == nil && !isConfigured {
+		if advertised, err := netip.ParseAddrPort(member.Addresses[declared.Provider]); err == nil && !isConfigured {
 			config.Ports = append(config.Ports, nodeconfig.PoPPort{Provider: declared.Provider, Listen: ChooseListenAddress(advertised)})
 		}
 	}
@@ -97,8 +102,9 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 			return err
 		}
 		defer endpoint.Close()
+		_, memberIndex, _ := vasterlinev1.ParseNodeName(enrollment.Name)
 		forwarder, err := pop.New(pop.Options{
-			ID: wire.PoPID(enrollment.PopId), PrivateKey: noiseKey, WireGuardKey: wireGuardKey, Ports: dataPorts,
+			ID: wire.PoPID(enrollment.PopId), Member: wire.MemberIndex(memberIndex), PrivateKey: noiseKey, WireGuardKey: wireGuardKey, Ports: dataPorts,
 			WorkerCount:  cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), wire.MaxWorkers)),
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})

@@ -5,6 +5,7 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/tun"
@@ -38,7 +39,8 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		return r.handlePacket(value)
 	case wire.RecordStatus:
 		if status, ok := wire.ParseAccessStatus(value); ok {
-			sender.isReady.Store(status.Ready)
+			sender.isReady.Store(status.IsReady)
+			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
 			sender.statusAt = r.Now()
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
 			r.selectPoP()
@@ -77,7 +79,9 @@ func (r *receiver) writePacket(packet []byte) {
 
 // HandleLinkChange implements mesh.Handler.
 func (r *receiver) HandleLinkChange(peer *mesh.Peer) {
-	peer.Owner.(*popLink).peers.RankPeers()
+	changed := peer.Owner.(*popLink)
+	changed.peers.RankPeers()
+	r.checkMembers(changed, changed.members.SetState(changed.memberIndex, member.GradeLink(changed.getPeer().Selection())))
 	r.selectPoP()
 }
 

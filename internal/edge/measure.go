@@ -59,11 +59,13 @@ func MeasurePoPs(ctx context.Context, listen udpio.ListenFunc, pops []*vasterlin
 }
 
 func sendEchoRequests(conn udpio.Conn, uplinkIndex int, endpoint *vasterlinev1.PopEndpoint, requests map[uint64]echoRequest) {
-	publicKey, config, _ := mesh.ParseEndpoint(endpoint)
-	for provider := range config.Providers.All() {
-		token := rand.Uint64()
-		requests[token] = echoRequest{wire.PoPID(endpoint.GetId()), time.Now()}
-		datagram := session.NewEchoRequest(publicKey, token)
-		conn.Send([]udpio.Message{{Data: datagram, SegmentSize: len(datagram), Remote: config.Addresses[provider].Remote, AddressIndex: uplinkIndex}})
+	for _, member := range mesh.ParseMembers(endpoint) {
+		publicKey, config := member.PublicKey, member.PeerConfig
+		for provider := range config.Providers.All() {
+			token := rand.Uint64()
+			requests[token] = echoRequest{wire.PoPID(endpoint.GetId()), time.Now()}
+			datagram := session.NewEchoRequest(publicKey, token)
+			conn.Send([]udpio.Message{{Data: datagram, SegmentSize: len(datagram), Remote: config.Addresses[provider].Remote, AddressIndex: uplinkIndex}})
+		}
 	}
 }

@@ -56,7 +56,9 @@ type Node struct {
 	// active is the PoP that outbound packets go to. Inbound packets are accepted from every PoP.
 	active atomic.Pointer[popLink]
 	// standby takes the flows that active has diverted. It may be nil.
-	standby      atomic.Pointer[popLink]
+	standby atomic.Pointer[popLink]
+	// secondMember is another member of the active PoP, for the second copy of a packet. It may be nil.
+	secondMember atomic.Pointer[popLink]
 	treatments   treatmentTable
 	sitePrefixes atomic.Pointer[[]netip.Prefix]
 	// pendingError is an ICMP error for the receiving worker to write to the TUN device.

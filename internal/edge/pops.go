@@ -7,6 +7,7 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -20,14 +21,17 @@ const (
 	waitingProbeInterval = 500 * time.Millisecond
 )
 
-// popLink is the edge's link to one PoP.
+// popLink is the edge's link to one member of a PoP.
 type popLink struct {
-	id        uint32
-	name      string
-	peers     mesh.UplinkSet
-	config    mesh.PeerConfig
-	isDrained bool
-	isReady   atomic.Bool
+	// members is shared by the links to one PoP.
+	members     *member.Group
+	memberIndex wire.MemberIndex
+	id          uint32
+	name        string
+	peers       mesh.UplinkSet
+	config      mesh.PeerConfig
+	isDrained   bool
+	isReady     atomic.Bool
 	// statusAt is when the PoP last answered.
 	statusAt time.Duration
 	// retireAt is link.Never while the PoP is in the assignment.
@@ -86,7 +90,7 @@ func (r *receiver) confirmSwitch(best *popLink) *popLink {
 // findBestPoP returns the first of the best PoPs other than excluded, or nil.
 func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
 	for _, candidate := range r.pops {
-		if candidate != excluded && (best == nil || candidate.computeScore() > best.computeScore()) {
+		if (excluded == nil || candidate.id != excluded.id) && r.isHome(candidate) && (best == nil || candidate.computeScore() > best.computeScore()) {
 			best = candidate
 		}
 	}
@@ -96,16 +100,17 @@ func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
 func (r *receiver) selectPoP() {
 	best := r.confirmSwitch(r.findBestPoP(nil))
 	r.node.standby.Store(r.findBestPoP(best))
+	r.node.secondMember.Store(r.findSecondMember(best))
 	if previous := r.node.active.Swap(best); previous != best && best != nil {
 		r.node.treatments.clearDiversions()
 		r.node.switchCount.Add(1)
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)
 	}
-	for index, current := range r.pops {
+	for _, current := range r.pops {
 		interval := standbyProbeInterval
 		if !current.isReady.Load() {
 			interval = waitingProbeInterval
-		} else if index == 0 || current == best || r.Now() < r.moveEndsAt {
+		} else if current.id == r.pops[0].id && r.isHome(current) || current == best || r.Now() < r.moveEndsAt {
 			interval = preferredProbeInterval
 		}
 		if interval *= time.Duration(current.config.Providers.Len()); interval != current.config.Profile.ProbeInterval {
@@ -125,21 +130,7 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 	}
 	r.assignment, r.pops = assignment, nil
 	for _, endpoint := range assignment.GetPops() {
-		publicKey, config, hasJoined := mesh.ParseEndpoint(endpoint)
-		if !hasJoined {
-			continue
-		}
-		assigned := &popLink{id: endpoint.GetId(), name: endpoint.GetName()}
-		if index := slices.IndexFunc(previous, func(p *popLink) bool { return p.getPeer().PublicKey() == publicKey }); index >= 0 {
-			assigned = previous[index]
-			previous = slices.Delete(previous, index, index+1)
-		} else {
-			for index, configured := range r.node.options.Uplinks {
-				assigned.peers.AddPeer(r.node.mesh.NewUplinkPeer(publicKey, wire.Uplink{Index: uint8(index), IsMetered: configured.IsMetered}, mesh.RoleUplink, assigned))
-			}
-		}
-		assigned.config, assigned.isDrained, assigned.retireAt = config, endpoint.GetDrained(), link.Never
-		r.pops = append(r.pops, assigned)
+		previous = r.connectMembers(endpoint, previous)
 	}
 	for _, retired := range previous {
 		retired.retireAt = min(retired.retireAt, r.node.mesh.Now()+2*wire.MoveOverlap)

@@ -12,6 +12,11 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 		standbyTreatment |= wire.TreatmentHedged
 	}
 	if standbyTreatment&wire.StandbyTreatments == 0 {
+		if second := s.node.secondMember.Load(); second != nil && treatment&wire.TreatmentDuplicated != 0 {
+			s.TagPacket(&packet)
+			packet.Tag.IsDivergent = true
+			s.SendPacket(second.getPeer(), treatment|wire.TreatmentSecondCopy, packet)
+		}
 		s.SendPacket(active.getPeer(), treatment, packet)
 		return
 	}

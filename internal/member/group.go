@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -40,12 +41,20 @@ func (g *Group) GetView() *View {
 
 // Configure replaces the set of members.
 func (g *Group) Configure(joined, drained wire.MemberSet) {
-	g.update(func() {
-		for index := range (g.joined &^ joined).All {
-			g.states[index], g.statuses[index] = health.Down, wire.MemberStatus{}
-		}
-		g.joined, g.drained = joined, drained
-	})
+	g.update(func() { g.joined, g.drained = joined, drained })
+}
+
+// ForgetMember precedes the first session with a new key of a member.
+func (g *Group) ForgetMember(index wire.MemberIndex) {
+	g.update(func() { g.states[index], g.statuses[index] = health.Down, wire.MemberStatus{} })
+}
+
+// GradeLink returns the state for SetState. Another member is as good as the chosen one, so traffic leaves at the first doubt.
+func GradeLink(selection link.Selection) health.State {
+	if selection.IsUnresponsive() {
+		return min(selection.State(), health.Suspect)
+	}
+	return selection.State()
 }
 
 // SetState records the state of the link to a member, and returns the members whose links must be checked now.
@@ -97,14 +106,17 @@ func (g *Group) update(change func()) {
 }
 
 func (g *Group) buildView() (view View) {
-	var weighted, claiming wire.MemberSet
+	var ready, weighted wire.MemberSet
 	for index := range g.joined.All {
 		status := &g.statuses[index]
 		if status.Weight > 0 {
 			weighted.Add(index)
 		}
 		if status.IsDesignated {
-			claiming.Add(index)
+			view.Claiming.Add(index)
+		}
+		if status.IsReady {
+			ready.Add(index)
 		}
 		view.inverseWeights[index] = 1 / float32(max(status.Weight, 1))
 		if g.states[index] > health.Suspect {
@@ -113,8 +125,9 @@ func (g *Group) buildView() (view View) {
 	}
 	view.Joined = g.joined
 	// Loss and hold-downs are not criteria: members share their paths, and an idle link has seen neither.
-	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, weighted, ^g.drained)
-	view.Designated = applyPreferences(view.Eligible, claiming).First()
+	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.drained)
+	view.Claiming &= view.Working
+	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()
 	if g.unconfirmed.Contains(view.Representative) && g.joined.Contains(g.lastFailed) {
 		view.Representative = g.lastFailed

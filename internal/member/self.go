@@ -67,7 +67,7 @@ func (s *Self) Update(now time.Duration, conditions *Conditions) wire.MemberStat
 		s.unreadyAt = now
 	}
 	status := wire.MemberStatus{
-		IsDesignated: view.Designated == s.Index, Unreachable: view.Joined &^ view.Working, PacketsPerSecond: conditions.PacketsPerSecond,
+		IsReady: conditions.IsReady, IsDesignated: view.Designated == s.Index, Unreachable: view.Joined &^ view.Working, PacketsPerSecond: conditions.PacketsPerSecond,
 	}
 	if now-s.unreadyAt >= WarmUpDuration {
 		status.WorkingPortCount = conditions.WorkingPortCount

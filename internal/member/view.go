@@ -30,7 +30,8 @@ type View struct {
 	Eligible wire.MemberSet
 	// Working holds the members whose link works.
 	Working wire.MemberSet
-	// Designated is the member that probes for the PoP.
+	// Designated is the member that probes for the PoP. Members that do not reach each other are all Claiming that role.
+	Claiming   wire.MemberSet
 	Designated wire.MemberIndex
 	// Representative is the member whose link stands for the link to the whole PoP.
 	Representative wire.MemberIndex

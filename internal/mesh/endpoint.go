@@ -8,21 +8,47 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// ParseEndpoint returns the key of a PoP and the paths to it. hasJoined is false if it has no key.
-// A port without a valid address has no path.
-func ParseEndpoint(endpoint *vasterlinev1.PopEndpoint) (publicKey session.PublicKey, config PeerConfig, hasJoined bool) {
-	for _, port := range endpoint.GetPorts() {
-		address, err := netip.ParseAddrPort(port.GetAddress())
-		if err != nil || port.GetProviderId() >= wire.MaxProviders {
+// MemberEndpoint is one machine of a PoP, and the paths to it.
+type MemberEndpoint struct {
+	PeerConfig
+	Index     wire.MemberIndex
+	PublicKey session.PublicKey
+	IsDrained bool
+}
+
+// ParseMembers returns the members of a PoP that have joined. A port without a valid address has no path.
+func ParseMembers(endpoint *vasterlinev1.PopEndpoint) (members []MemberEndpoint) {
+	for _, listed := range endpoint.ListMembers() {
+		parsed := MemberEndpoint{Index: wire.MemberIndex(listed.GetIndex()), IsDrained: listed.GetDrained()}
+		if copy(parsed.PublicKey[:], listed.GetPublicKey()) < len(parsed.PublicKey) || listed.GetIndex() >= wire.MaxMembers ||
+			len(listed.GetAddresses()) != len(endpoint.GetPorts()) {
 			continue
 		}
-		provider := wire.ProviderID(port.GetProviderId())
-		config.Providers.Add(provider)
-		config.Addresses[provider].Remote = address
-		if port.GetDrained() {
-			config.Drained.Add(provider)
+		for portIndex, port := range endpoint.GetPorts() {
+			parsed.addPort(port, listed.GetAddresses()[portIndex])
 		}
+		members = append(members, parsed)
 	}
-	hasJoined = copy(publicKey[:], endpoint.GetPublicKey()) == len(publicKey)
-	return publicKey, config, hasJoined
+	return members
+}
+
+// ParsePorts returns the ports of a PoP, with the addresses of its first member.
+func ParsePorts(endpoint *vasterlinev1.PopEndpoint) (config PeerConfig) {
+	for _, port := range endpoint.GetPorts() {
+		config.addPort(port, port.GetAddress())
+	}
+	return config
+}
+
+func (c *PeerConfig) addPort(port *vasterlinev1.PortEndpoint, addressText string) {
+	address, err := netip.ParseAddrPort(addressText)
+	if err != nil || port.GetProviderId() >= wire.MaxProviders {
+		return
+	}
+	provider := wire.ProviderID(port.GetProviderId())
+	c.Providers.Add(provider)
+	c.Addresses[provider].Remote = address
+	if port.GetDrained() {
+		c.Drained.Add(provider)
+	}
 }

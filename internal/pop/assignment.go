@@ -30,7 +30,7 @@ type assignmentKey struct {
 }
 
 func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
-	status := wire.AccessStatus{Ready: w.node.isReadyAt(w.Now())}
+	status := wire.AccessStatus{MemberStatus: w.node.getMemberStatus(false)}
 	site := w.config.policy.Site(attached.id)
 	if site == nil {
 		return status

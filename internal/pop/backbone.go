@@ -39,10 +39,10 @@ func convertQuality(quality link.Quality) failover.State {
 func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.backboneMutex.Lock()
 	wasReachable, wasIsolated := changed.isReachable, n.isIsolated()
-	selection := changed.peer.Selection()
+	selection := changed.getLink().peer.Selection()
 	changed.link = failover.Neighbor{State: convertQuality(selection.Quality()), RoundTrip: link.Never, IsSilent: selection.IsSilent()}
 	changed.isReachable = false
-	measurements, _ := changed.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
+	measurements, _ := changed.getLink().peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	var pathStates pathStates
 	for _, path := range measurements {
 		pathStates[path.Provider] = convertPathState(path.Quality)
@@ -57,7 +57,7 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.tracker.SetNeighbor(n.mesh.Now(), changed.id, changed.link)
 	if !wasIsolated && n.isIsolated() {
 		for other := range n.snapshot.Load().allNeighbors {
-			other.peer.CheckPaths()
+			other.getLink().peer.CheckPaths()
 		}
 	}
 	isReachable := changed.isReachable

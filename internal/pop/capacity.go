@@ -16,7 +16,7 @@ const maxPaddingSize = 1100
 // configureCapacities declares the ports and paths of next.
 func (n *Node) configureCapacities(next *snapshot) {
 	var peers []*capacity.Peer
-	for peer := range next.allNeighbors {
+	for peer := range next.allLinks {
 		peers = append(peers, peer.capacity)
 	}
 	n.capacity.Configure(peers, func(peer *capacity.Peer, provider wire.ProviderID) float64 {
@@ -26,7 +26,7 @@ func (n *Node) configureCapacities(next *snapshot) {
 			case peer == nil:
 				return port.GetCapacityMbps() * 1e6
 			default:
-				return port.GetPathCapacityTo(peer.Owner.(*neighbor).name) * 1e6
+				return port.GetPathCapacityTo(peer.Owner.(*memberLink).pop.name) * 1e6
 			}
 		}
 		return 0
@@ -34,7 +34,7 @@ func (n *Node) configureCapacities(next *snapshot) {
 }
 
 // admitsPacket enforces the utilization limit on the hop that header has been given.
-func (w *worker) admitsPacket(next *neighbor, header wire.RouteHeader, hop mesh.Hop) bool {
+func (w *worker) admitsPacket(next *memberLink, header wire.RouteHeader, hop mesh.Hop) bool {
 	if header.Service() != wire.ServiceBulk || !hop.IsTraffic {
 		return true
 	}
@@ -44,7 +44,7 @@ func (w *worker) admitsPacket(next *neighbor, header wire.RouteHeader, hop mesh.
 
 // RecordSend implements mesh.BackboneHandler.
 func (w *worker) RecordSend(hop mesh.Hop, wireBytes int) (portOffset uint32, isOffsetDue bool) {
-	if receiver, ok := hop.Peer.Owner.(*neighbor); ok {
+	if receiver, ok := hop.Peer.Owner.(*memberLink); ok {
 		return w.node.capacity.RecordSend(w.Now(), receiver.capacity, hop.Provider, wireBytes)
 	}
 	return 0, false
@@ -52,7 +52,7 @@ func (w *worker) RecordSend(hop mesh.Hop, wireBytes int) (portOffset uint32, isO
 
 // RecordReception implements mesh.BackboneHandler.
 func (w *worker) RecordReception(peer *mesh.Peer, reception link.Reception) (isCongested bool) {
-	if sender, ok := peer.Owner.(*neighbor); ok {
+	if sender, ok := peer.Owner.(*memberLink); ok {
 		isCongested = w.node.capacity.RecordReception(sender.capacity, &reception, w.loadRecords, w)
 	}
 	w.loadRecords = capacity.Records{}
@@ -67,7 +67,7 @@ func (w *worker) handlePortOffset(value []byte) drop.Reason {
 	return drop.None
 }
 
-func (w *worker) handleLoadFeedback(sender *neighbor, value []byte) drop.Reason {
+func (w *worker) handleLoadFeedback(sender *memberLink, value []byte) drop.Reason {
 	feedback, ok := wire.ParseLoadFeedback(value)
 	if !ok {
 		return drop.Malformed
@@ -80,7 +80,7 @@ func (w *worker) handleLoadFeedback(sender *neighbor, value []byte) drop.Reason 
 
 // SendFeedback implements capacity.Sender.
 func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
-	recipient := peer.Owner.(*neighbor).peer
+	recipient := peer.Owner.(*memberLink).peer
 	w.scratch = feedback.Append(w.scratch[:0])
 	w.SendControl(recipient, wire.RecordLoadFeedback, w.scratch)
 	if feedback.Kind == wire.FeedbackOverflow || feedback.Kind == wire.FeedbackQueue || feedback.Kind == wire.FeedbackBurstRequest {
@@ -93,7 +93,7 @@ func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
 // SendPadding implements capacity.Sender.
 func (w *worker) SendPadding(peer *capacity.Peer, provider wire.ProviderID, byteCount int) {
 	for ; byteCount > 0; byteCount -= maxPaddingSize {
-		clear(w.BeginRecord(mesh.Hop{Peer: peer.Owner.(*neighbor).peer, Provider: provider}, wire.RecordLoadTest, min(byteCount, maxPaddingSize)))
+		clear(w.BeginRecord(mesh.Hop{Peer: peer.Owner.(*memberLink).peer, Provider: provider}, wire.RecordLoadTest, min(byteCount, maxPaddingSize)))
 		w.EndRecord()
 	}
 }

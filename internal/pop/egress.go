@@ -18,7 +18,7 @@ func (w *worker) terminateRoute(header wire.RouteHeader, payload []byte) drop.Re
 		w.ReceiveRelayed(payload)
 		return drop.None
 	}
-	if w.config.findNeighbor(header.Segment(0).PoP()) == nil {
+	if w.config.findLink(header.Ingress()) == nil {
 		return drop.UnknownPoP
 	}
 	keys := w.node.findPayloadKeys(header)
@@ -37,7 +37,7 @@ func (w *worker) terminateRoute(header wire.RouteHeader, payload []byte) drop.Re
 }
 
 func (n *Node) findPayloadKeys(header wire.RouteHeader) *session.Session {
-	if ingress := n.snapshot.Load().findNeighbor(header.Segment(0).PoP()); ingress != nil {
+	if ingress := n.snapshot.Load().findLink(header.Ingress()); ingress != nil {
 		return ingress.peer.FindSession(header.PayloadID().Key)
 	}
 	return nil
@@ -58,7 +58,7 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	sourceID, siteID := wire.SiteID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
 	site := w.node.sites.find(siteID)
 	if reachability := w.getSiteReachability(site); reachability != wire.Reachable &&
-		w.replies.allow(w.Now(), replyKey{replySiteNotice, uint32(header.Segment(0).PoP()), uint32(siteID)}) {
+		w.replies.allow(w.Now(), replyKey{replySiteNotice, header.Ingress().Pack(), uint32(siteID)}) {
 		w.notifyIngress(header, wire.SiteNotice{Site: siteID, Reachability: reachability})
 	} else if site.isSilent() {
 		w.reportSilence(header, wire.Silence{Site: siteID})
@@ -137,7 +137,9 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 			continue
 		}
 		for _, segments := range w.listControlRoutes(ingress.id) {
-			w.sendReply(segments, wire.SiteNotice{Site: site.id, Reachability: wire.Unreachable})
+			for index := range ingress.members.GetView().Eligible.All {
+				w.sendReply(segments, index, wire.SiteNotice{Site: site.id, Reachability: wire.Unreachable})
+			}
 		}
 	}
 	for index := range site.ingresses {

@@ -42,9 +42,9 @@ func (n *Node) rotateHeartbeats(ctx context.Context) {
 func (n *Node) selectHeartbeatPeers() {
 	assigned := map[*mesh.Peer]link.Heartbeat{}
 	for _, near := range n.heartbeats.nearest {
-		assigned[near.peer] = link.PortHeartbeat
+		assigned[near.getLink().peer] = link.PortHeartbeat
 		if site := n.takeHeartbeatSite(near.link.RoundTrip - minSiteGain); site != nil && assigned[site] == link.NoHeartbeat {
-			assigned[near.peer], assigned[site] = link.BackboneHeartbeat, link.PortHeartbeat
+			assigned[near.getLink().peer], assigned[site] = link.BackboneHeartbeat, link.PortHeartbeat
 		}
 	}
 	peers := slices.Collect(maps.Keys(assigned))

@@ -22,6 +22,14 @@ type classifiedPacket struct {
 	avoidedPoP wire.PoPID
 }
 
+// selectEgressLink gives the copies of a packet to one member, unless the destination's edge eliminates them.
+func (p *classifiedPacket) selectEgressLink(egress *neighbor, copyNumber uint8) *memberLink {
+	if !p.Tag.IsDivergent {
+		copyNumber = 0
+	}
+	return egress.selectLink(uint32(p.destination.ID), copyNumber)
+}
+
 func getTreatment(service wire.Service, copyCount int) wire.Treatment {
 	var treatment wire.Treatment
 	if service == wire.ServiceExpedited {
@@ -116,7 +124,8 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 		destination.recordIngress(w.node.id)
 		return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.Packet, copyNumber)
 	}
-	keys := egress.aggregate.egress.peer.CurrentSession()
+	recipient := packet.selectEgressLink(egress.aggregate.egress, copyNumber)
+	keys := recipient.peer.CurrentSession()
 	if keys == nil {
 		return drop.NoSession
 	}
@@ -128,6 +137,8 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 		Kind:      wire.PayloadPacket,
 		Service:   packet.class.Service,
 		Copy:      copyNumber,
+
+		EgressMember: recipient.index,
 	}
 	header, payload, reason := w.beginRouted(&stamp, wire.DestinationSize+packet.Size()+wire.TagSize)
 	if header != nil {
@@ -143,12 +154,13 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 // beginRouted starts a record with stamp on the first hop of its list. header is nil if that hop
 // leads to no known PoP, or is too full for bulk.
 func (w *worker) beginRouted(stamp *wire.Stamp, payloadSize int) (header wire.RouteHeader, payload []byte, reason drop.Reason) {
-	next := w.config.findNeighbor(stamp.Segments[1].PoP())
+	var buffer [wire.MaxRouteHeaderSize]byte
+	stamp.IngressMember = w.node.self.Index
+	encoded := stamp.Encode(buffer[:])
+	next := selectNextLink(w.config.findNeighbor(stamp.Segments[1].PoP()), encoded)
 	if next == nil {
 		return nil, nil, drop.UnknownPoP
 	}
-	var buffer [wire.MaxRouteHeaderSize]byte
-	encoded := stamp.Encode(buffer[:])
 	hop := w.selectHop(next, encoded)
 	if !w.admitsPacket(next, encoded, hop) {
 		return nil, nil, drop.UtilizationLimit

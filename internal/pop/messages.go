@@ -2,6 +2,7 @@ package pop
 
 import (
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -28,8 +29,10 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.answerTraceProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.TraceReply](encoded); ok {
 		w.handleTraceReply(sender, reply)
+	} else if notice, _, ok := wire.ParseMessage[wire.MemberNotice](encoded); ok {
+		w.handleMemberNotice(notice)
 	} else {
-		return w.handleConfigMessage(header, encoded)
+		return w.handleConfigMessage(w.config.findLink(header.Ingress()), reverseSegments(header), encoded)
 	}
 	return drop.None
 }
@@ -42,7 +45,11 @@ func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 	if probe.Retry {
 		w.notifyIngress(header, reply)
 	} else {
-		w.sendReply(reverseSegments(header), reply)
+		w.sendReply(reverseSegments(header), header.Ingress().Index, reply)
+	}
+	// A PoP without a direct path gets no status, and so would never return to a member.
+	if w.node.hasSiblings() && w.config.findLink(header.Ingress()).peer.Selection().State() == health.Down {
+		w.sendReply(reverseSegments(header), header.Ingress().Index, wire.MemberNotice{PoP: w.node.id, Eligible: w.node.siblings.members.GetView().Eligible})
 	}
 }
 
@@ -66,10 +73,10 @@ func (w *worker) notifyIngress(header wire.RouteHeader, message wire.Message) {
 		return
 	}
 	reverse := reverseSegments(header)
-	w.sendReply(reverse, message)
+	w.sendReply(reverse, header.Ingress().Index, message)
 	for _, own := range w.listControlRoutes(reverse.Egress()) {
 		if own.RemoveProviders() != reverse {
-			w.sendReply(own, message)
+			w.sendReply(own, header.Ingress().Index, message)
 		}
 	}
 }
@@ -97,17 +104,21 @@ func (w *worker) sendDueProbes() {
 	}
 }
 
-func (w *worker) sendRequest(segments wire.SegmentList, service wire.Service, message wire.Message) {
-	w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: service}, message)
+// sendRequest asks the member that gets the packets of the probe's site.
+func (w *worker) sendRequest(segments wire.SegmentList, service wire.Service, probe wire.Probe) {
+	if egress := w.config.findNeighbor(segments.Egress()); egress != nil {
+		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: service, EgressMember: egress.selectLink(uint32(probe.Site), 0).index}, probe)
+	}
 }
 
-func (w *worker) sendReply(segments wire.SegmentList, message wire.Message) {
-	w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited}, message)
+// sendReply sends message to one member of the last PoP of segments.
+func (w *worker) sendReply(segments wire.SegmentList, recipient wire.MemberIndex, message wire.Message) {
+	w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited, EgressMember: recipient}, message)
 }
 
 // sendMessage seals message, followed by data, for the last PoP of stamp.
 func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message, data ...byte) {
-	recipient := w.config.findNeighbor(stamp.Segments.Egress())
+	recipient := w.config.findLink(wire.MemberID{PoP: stamp.Segments.Egress(), Index: stamp.EgressMember})
 	if recipient == nil {
 		return
 	}
@@ -126,11 +137,15 @@ func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message, data ...by
 // RelayDatagram implements mesh.BackboneHandler.
 func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 	w.config = w.node.snapshot.Load()
-	for _, segments := range w.listControlRoutes(peer.Owner.(*neighbor).id) {
+	recipient := peer.Owner.(*memberLink)
+	if recipient.pop == &w.node.siblings {
+		return
+	}
+	for _, segments := range w.listControlRoutes(recipient.pop.id) {
 		if segments.Len() == 2 {
 			continue
 		}
-		stamp := wire.Stamp{Segments: segments, Kind: wire.PayloadDatagram, Service: wire.ServiceExpedited}
+		stamp := wire.Stamp{Segments: segments, Kind: wire.PayloadDatagram, Service: wire.ServiceExpedited, EgressMember: recipient.index}
 		if header, payload, _ := w.beginRouted(&stamp, len(datagram)); header != nil {
 			copy(payload, datagram)
 			w.EndRecord()

@@ -48,7 +48,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 
 	var pathCounts [wire.MaxProviders][link.Healthy + 1]float64
 	config := n.snapshot.Load()
-	for peer := range config.allNeighbors {
+	for peer := range config.allLinks {
 		measurements, _ := peer.peer.AppendMeasurements(nil)
 		for _, path := range measurements {
 			pathCounts[path.Provider][path.Quality]++
@@ -76,7 +76,7 @@ type byteCounts struct{ sent, received uint64 }
 func (n *Node) updatePortBytes() [wire.MaxProviders]byteCounts {
 	n.reporter.mutex.Lock()
 	defer n.reporter.mutex.Unlock()
-	for peer := range n.snapshot.Load().allNeighbors {
+	for peer := range n.snapshot.Load().allLinks {
 		previous := peer.countedBytes
 		clear(peer.countedBytes[:])
 		measurements, _ := peer.peer.AppendMeasurements(nil)

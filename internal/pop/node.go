@@ -32,6 +32,7 @@ import (
 // Options configures a Node.
 type Options struct {
 	ID         wire.PoPID
+	Member     wire.MemberIndex
 	PrivateKey *ecdh.PrivateKey
 	// WireGuardKey defaults to PrivateKey.
 	WireGuardKey *ecdh.PrivateKey
@@ -72,6 +73,10 @@ type Node struct {
 	backboneMutex sync.Mutex
 	backbone      atomic.Pointer[backboneStatus]
 	heartbeats    heartbeats
+
+	// siblings has no link to the node itself.
+	siblings neighbor
+	self     self
 
 	hasStuckWorker atomic.Bool
 
@@ -120,6 +125,8 @@ func New(options Options) (*Node, error) {
 	}
 	node.snapshot.Store(&snapshot{policy: policy.NewTable()})
 	node.backbone.Store(&backboneStatus{})
+	node.siblings.id, node.self.Index, node.self.Siblings = options.ID, options.Member, &node.siblings.members
+	node.self.status.Store(&wire.MemberStatus{})
 	node.reporter.changes = make(chan struct{}, 1)
 	return node, nil
 }
@@ -133,6 +140,7 @@ func (n *Node) Run(ctx context.Context) error {
 	updates.Go(func() { n.updateAggregates(ctx) })
 	updates.Go(func() { n.rotateHeartbeats(ctx) })
 	updates.Go(func() { n.runWatchdog(ctx) })
+	updates.Go(func() { n.runMemberUpdates(ctx) })
 	if n.exchange != nil {
 		updates.Go(func() { n.exchange.Run(ctx) })
 	}

@@ -18,7 +18,7 @@ func (s *attachedSite) isSilent() bool {
 
 // reportSilence asks the ingress of header to hedge, if header is that of an expedited packet.
 func (w *worker) reportSilence(header wire.RouteHeader, notice wire.Silence) {
-	key := replyKey{replySilence, uint32(header.Segment(0).PoP())<<16 | uint32(notice.Next), uint32(notice.Site)}
+	key := replyKey{replySilence, header.Ingress().Pack()<<16 | uint32(notice.Next), uint32(notice.Site)}
 	if header.Kind() == wire.PayloadPacket && header.Service() == wire.ServiceExpedited && w.replies.allow(w.Now(), key) {
 		w.notifyIngress(header, notice)
 	}
@@ -103,6 +103,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		first = copies[packet.copyNumber]
 	case hasSecond:
 		w.TagPacket(&packet.Packet)
+		packet.Tag.IsDivergent = egress.aggregate.egress.members.GetView().Eligible.Len() > 1
 		return max(w.sendProbedCopy(egress, first, 0, packet), w.sendProbedCopy(egress, copies[1], 1, packet)) // drop.None is the greatest.
 	}
 	return w.sendProbedCopy(egress, first, packet.copyNumber, packet)

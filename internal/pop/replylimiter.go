@@ -28,6 +28,7 @@ const (
 	replyFlowHint
 	replyStatus
 	replyICMP
+	replyMembers
 )
 
 func (k replyKind) getInterval() time.Duration {

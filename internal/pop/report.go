@@ -96,21 +96,30 @@ func (n *Node) BuildReport() *controlv1.Report {
 		ports[provider].MeasuredOutboundCapacityBps, ports[provider].MeasuredInboundCapacityBps = n.capacity.GetPortCapacities(provider)
 		report.Ports = append(report.Ports, &ports[provider])
 	}
+	n.describeMember(now, report)
 	for peer := range config.allNeighbors {
-		peer.reportPaths(now, &n.capacity, report, &ports)
+		peer.reportLoads(now, &n.capacity, report, &ports)
+		peer.reportDemands(report)
+		if report.IsUndesignated {
+			continue
+		}
+		peer.getLink().reportPaths(now, &n.capacity, report.Paths)
 		if !slices.Contains(report.Paths.Peers, uint32(peer.id)) || slices.Contains(headlessPoPs, peer.id) {
 			peer.reportInboundPaths(report.InboundPaths)
 		}
-		peer.reportDemands(report)
 	}
 	report.ConnectedSites = n.listConnectedSites()
-	var packetCount uint64
+	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, n.countPackets())
+	report.StrandedSites = n.listStrandedSites(config)
+	return report
+}
+
+func (n *Node) countPackets() (packetCount uint64) {
 	for current := range stageCount {
 		packets, _ := n.sumCounters(current)
 		packetCount += packets
 	}
-	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, packetCount)
-	return report
+	return packetCount
 }
 
 func (r *reporter) measurePacketRate(now time.Duration, packetCount uint64) uint64 {
@@ -141,13 +150,38 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 	return packets, bytes
 }
 
-func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
-	measurements, bootID := n.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
+// reportLoads adds up the links to all members of the neighbor.
+func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
+	var loads [wire.MaxProviders]struct {
+		sentBps, capacityBps uint64
+		delayExcess          time.Duration
+	}
+	for remote := range n.allLinks {
+		measurements, _ := remote.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
+		for _, path := range measurements {
+			rates, load := &remote.pathRates[path.Provider], &loads[path.Provider]
+			sentBps := 8 * rates.sent.measure(now, path.SentBytes)
+			ports[path.Provider].SentBps += sentBps
+			ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
+			if convertPathState(path.Quality) != controlv1.PathState_PATH_STATE_DOWN {
+				load.sentBps, load.delayExcess = load.sentBps+sentBps, max(load.delayExcess, path.DelayExcess)
+				load.capacityBps = max(load.capacityBps, capacities.GetPathCapacity(remote.capacity, path.Provider))
+			}
+		}
+	}
+	for provider, load := range loads {
+		if load.sentBps >= minReportedLoadBps || load.capacityBps > 0 {
+			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
+				Peer: uint32(n.id), Provider: uint32(provider), SentBps: load.sentBps, MeasuredCapacityBps: load.capacityBps,
+				DelayExcessUs: uint32(load.delayExcess.Microseconds()),
+			})
+		}
+	}
+}
+
+func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, columns *controlv1.PathColumns) {
+	measurements, bootID := l.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	for _, path := range measurements {
-		rates := &n.pathRates[path.Provider]
-		sentBps := 8 * rates.sent.measure(now, path.SentBytes)
-		ports[path.Provider].SentBps += sentBps
-		ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
 		state := convertPathState(path.Quality)
 		if state == controlv1.PathState_PATH_STATE_UP && path.IsSuspect {
 			state = controlv1.PathState_PATH_STATE_SUSPECT
@@ -156,24 +190,18 @@ func (n *neighbor) reportPaths(now time.Duration, capacities *capacity.Node, rep
 			continue
 		}
 		// A lower delay would attract traffic, so it waits for the capacity that a burst is measuring.
-		if last := &n.reportedDelays[path.Provider]; last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, n.capacity, path.Provider) {
+		if last := &l.reportedDelays[path.Provider]; last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, l.capacity, path.Provider) {
 			path.RawDelay = last.rawDelay
 		} else {
 			*last = reportedDelay{bootID, path.RawDelay}
 		}
-		n.appendPath(report.Paths, bootID, state, path)
-		if capacityBps := capacities.GetPathCapacity(n.capacity, path.Provider); sentBps >= minReportedLoadBps || capacityBps > 0 {
-			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
-				Peer: uint32(n.id), Provider: uint32(path.Provider), SentBps: sentBps, MeasuredCapacityBps: capacityBps,
-				DelayExcessUs: uint32(path.DelayExcess.Microseconds()),
-			})
-		}
+		l.pop.appendPath(columns, bootID, state, path)
 	}
 }
 
 // reportInboundPaths lists the working paths from the neighbor, which cannot report them itself.
 func (n *neighbor) reportInboundPaths(columns *controlv1.PathColumns) {
-	measurements, bootID := n.peer.AppendMeasurements(nil)
+	measurements, bootID := n.getLink().peer.AppendMeasurements(nil)
 	for _, path := range measurements {
 		if path.IsHeard {
 			// Nothing measures its loss or datagram size, so it is a last resort.

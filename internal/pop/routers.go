@@ -3,7 +3,10 @@ package pop
 import (
 	"slices"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
@@ -21,14 +24,14 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 	if site == nil {
 		return nil
 	}
-	if attached := h.sites.find(site.ID); attached != nil && attached.tunnel != nil {
-		return attached.tunnel
+	if tunnel := h.sites.find(site.ID).findOwnTunnel(); tunnel != nil {
+		return tunnel
 	}
 	if !slices.Contains(site.PoPs, h.id) {
 		return nil
 	}
 	attached := &attachedSite{id: site.ID}
-	tunnel, err := h.routers.OpenTunnel(publicKey, routerSite{attached, h.workers[int(site.ID)%len(h.workers)]})
+	tunnel, err := h.routers.OpenTunnel(publicKey, routerSite{attached, h.selectSiteWorker(site.ID)})
 	if err != nil {
 		h.logger.Warn("cannot open a WireGuard tunnel", "site", site.Name, "error", err)
 		return nil
@@ -122,6 +125,28 @@ func (w *worker) sendRouterPacket(site *attachedSite, packet []byte) drop.Reason
 		}
 	}
 	return drop.TooBig
+}
+
+func (n *Node) selectSiteWorker(id wire.SiteID) *worker { return n.workers[int(id)%len(n.workers)] }
+
+// listStrandedSites returns the routers whose tunnel ends on something that is drained.
+func (n *Node) listStrandedSites(config *snapshot) (stranded []*controlv1.StrandedSite) {
+	isDrained := config.isDrained || slices.ContainsFunc(config.findPoP(n.id).getEndpoint().GetMembers(), func(member *vasterlinev1.MemberEndpoint) bool {
+		return member.Drained && member.Index == uint32(n.self.Index)
+	})
+	if !isDrained && config.ports.Drained == 0 {
+		return nil
+	}
+	for attached := range n.sites.all {
+		tunnel, site := attached.findOwnTunnel(), config.policy.Site(attached.id)
+		if tunnel == nil || site == nil || tunnel.GetQuality() == health.Down {
+			continue
+		}
+		if provider, _ := config.findProvider(tunnel.GetLocalIndex()); isDrained || config.ports.Drained.Contains(provider) {
+			stranded = append(stranded, &controlv1.StrandedSite{Name: site.Name, Provider: uint32(provider)})
+		}
+	}
+	return stranded
 }
 
 func (n *Node) closeTunnels() {

@@ -71,15 +71,19 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID, assigne
 	}
 	egress := w.config.findNeighbor(id)
 	choice = w.selectRoutes(egress, packet.class)
-	if choice.routes == nil || egress.peer.CurrentSession() == nil {
+	if choice.routes == nil {
+		return choice, true, false
+	}
+	recipient := packet.selectEgressLink(egress, packet.copyNumber)
+	if recipient.peer.CurrentSession() == nil {
 		return choice, true, false
 	}
 	doubtedAt := assignedAt
-	if connectedAt := max(egress.peer.ConnectedAt(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
+	if connectedAt := max(recipient.peer.ConnectedAt(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
 	siteState := w.node.tracker.GetSiteState(w.Now(), id, packet.destination.ID, doubtedAt)
-	isRefuted = siteState == failover.Failed || egress.catchUp.isActive(w.Now()) ||
+	isRefuted = siteState == failover.Failed || recipient.catchUp.isActive(w.Now()) ||
 		choice.routes.State <= failover.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, id)
 	if !isRefuted {
 		choice.state = min(choice.routes.State, siteState)

@@ -9,7 +9,6 @@ import (
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
-	"vasterline.dev/vasterline/internal/pop/wireguard"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
@@ -20,7 +19,7 @@ type attachedSite struct {
 	id wire.SiteID
 	// A site has either edges, which only edges.go accesses, or a tunnel.
 	edges        [wire.MaxEdges]mesh.UplinkSet
-	tunnel       *wireguard.Tunnel
+	tunnel       routerTunnel
 	lastPacketAt atomic.Int64
 	// received eliminates copies of the packets from the site, and delivered of those to it.
 	received  redundancy.Eliminator
@@ -49,7 +48,7 @@ func (s *attachedSite) getQuality() link.Quality {
 
 func (s *attachedSite) getPublicKey() session.PublicKey {
 	if s.tunnel != nil {
-		return s.tunnel.PublicKey
+		return s.tunnel.GetPublicKey()
 	}
 	return s.getPeer().PublicKey()
 }

@@ -58,30 +58,31 @@ func (c *peerCatchUp) recordStatus(now time.Duration, isCatchingUp bool) {
 
 func (c *peerCatchUp) isActive(now time.Duration) bool { return int64(now) < c.endsAt.Load() }
 
-func (n *Node) appendBackboneStatus(buffer []byte) []byte {
-	status := wire.BackboneStatus{IsCatchingUp: n.isCatchingUp(n.mesh.Now()), Reachable: n.backbone.Load().reachable}
+func (n *Node) appendBackboneStatus(buffer []byte, recipient *memberLink) []byte {
+	status := wire.BackboneStatus{
+		MemberStatus: n.getMemberStatus(recipient.pop == &n.siblings), IsCatchingUp: n.isCatchingUp(n.mesh.Now()), Reachable: n.backbone.Load().reachable,
+	}
 	if n.exchange != nil {
 		status.Config = n.exchange.GetStatus()
 	}
 	return status.Append(buffer)
 }
 
-func (w *worker) handleBackboneStatus(sender *neighbor, peer *mesh.Peer, value []byte) drop.Reason {
+func (w *worker) handleBackboneStatus(sender *memberLink, value []byte) drop.Reason {
 	status, ok := wire.ParseBackboneStatus(value)
 	if !ok {
 		return drop.Malformed
 	}
 	if w.node.exchange != nil {
-		w.node.exchange.HandleStatus(w.Now(), peer, status.Config)
+		w.node.exchange.HandleStatus(w.Now(), sender.peer, status.Config)
 	}
 	sender.catchUp.recordStatus(w.Now(), status.IsCatchingUp)
-	if w.node.tracker.SetReachable(sender.id, status.Reachable) && w.node.backbone.Load().isMinority {
-		w.node.refreshBackbone()
-	}
+	w.handleMemberStatus(sender, &status)
 	return drop.None
 }
 
-func (w *worker) handleConfigMessage(header wire.RouteHeader, encoded []byte) drop.Reason {
+// handleConfigMessage takes the way back to sender, unless that is a member of this PoP.
+func (w *worker) handleConfigMessage(sender *memberLink, reverse wire.SegmentList, encoded []byte) drop.Reason {
 	exchange := w.node.exchange
 	if exchange == nil {
 		return drop.Malformed
@@ -89,11 +90,10 @@ func (w *worker) handleConfigMessage(header wire.RouteHeader, encoded []byte) dr
 	if chunk, data, ok := wire.ParseMessage[wire.ConfigChunk](encoded); ok {
 		exchange.HandleChunk(chunk, data)
 	} else if request, _, ok := wire.ParseMessage[wire.ConfigRequest](encoded); ok {
-		reverse := reverseSegments(header)
 		exchange.HandleRequest(request, func(document *transfer.Document) {
 			w.submitTask(func() {
 				for chunk, data := range document.SelectChunks(request.ChunkRequest) {
-					w.sendConfigMessage(reverse, request.IsRetry, wire.ConfigChunk{PullID: request.PullID, ChunkHeader: chunk}, data)
+					w.sendConfigMessage(sender, reverse, request.IsRetry, wire.ConfigChunk{PullID: request.PullID, ChunkHeader: chunk}, data)
 				}
 			})
 		})
@@ -105,7 +105,11 @@ func (w *worker) handleConfigMessage(header wire.RouteHeader, encoded []byte) dr
 
 // sendConfigMessage sends on the best route to the last PoP of fallback, or on fallback if none is
 // known to work. A retry takes all of them.
-func (w *worker) sendConfigMessage(fallback wire.SegmentList, isRetry bool, message wire.Message, data []byte) {
+func (w *worker) sendConfigMessage(recipient *memberLink, fallback wire.SegmentList, isRetry bool, message wire.Message, data []byte) {
+	if recipient.pop == &w.node.siblings {
+		w.sendSiteMessage(recipient.peer, message, data)
+		return
+	}
 	routes := w.listControlRoutes(fallback.Egress())
 	if !slices.ContainsFunc(routes, func(own wire.SegmentList) bool { return own.RemoveProviders() == fallback }) {
 		routes = append(routes, fallback)
@@ -114,7 +118,7 @@ func (w *worker) sendConfigMessage(fallback wire.SegmentList, isRetry bool, mess
 		routes = routes[:1]
 	}
 	for _, segments := range routes {
-		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard}, message, data...)
+		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard, EgressMember: recipient.index}, message, data...)
 	}
 }
 
@@ -123,23 +127,25 @@ type spreadNetwork struct{ *Node }
 
 func (n spreadNetwork) Now() time.Duration { return n.mesh.Now() }
 
-func (n spreadNetwork) CountPeers() int { return len(slices.Collect(n.snapshot.Load().allNeighbors)) }
+func (n spreadNetwork) CountPeers() int { return len(slices.Collect(n.snapshot.Load().allLinks)) }
 
 func (n spreadNetwork) GetRoundTrip(peer *mesh.Peer) time.Duration {
 	n.backboneMutex.Lock()
 	defer n.backboneMutex.Unlock()
-	if remote := peer.Owner.(*neighbor); remote.isReachable {
+	if remote := peer.Owner.(*memberLink).pop; remote.isReachable {
 		return remote.link.RoundTrip
 	}
 	return indirectRoundTrip
 }
 
 func (n spreadNetwork) SendRequest(peer *mesh.Peer, request wire.ConfigRequest) {
-	direct, w := wire.NewSegmentList(n.id, peer.Owner.(*neighbor).id), n.workers[0]
-	w.submitTask(func() { w.sendConfigMessage(direct, request.IsRetry, request, nil) })
+	recipient, w := peer.Owner.(*memberLink), n.workers[0]
+	w.submitTask(func() {
+		w.sendConfigMessage(recipient, wire.NewSegmentList(n.id, recipient.pop.id), request.IsRetry, request, nil)
+	})
 }
 
 func (n spreadNetwork) SendStatus(peer *mesh.Peer) {
 	w := n.workers[0]
-	w.submitTask(func() { w.SendControl(peer, wire.RecordStatus, n.appendBackboneStatus(nil)) })
+	w.submitTask(func() { w.sendBackboneStatus(peer.Owner.(*memberLink)) })
 }

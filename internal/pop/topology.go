@@ -3,16 +3,12 @@ package pop
 import (
 	"hash/maphash"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/capacity"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
-	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -30,28 +26,6 @@ type popEntry struct {
 	// undrainedAt is when the last drain ended. The PoP may have just restarted, unnoticed.
 	undrainedAt time.Duration
 	neighbor    *neighbor
-}
-
-// neighbor is another PoP. It lasts as long as that PoP's ID and key.
-type neighbor struct {
-	id   wire.PoPID
-	name string
-	peer *mesh.Peer
-	// aggregates holds the traffic that leaves the backbone at this PoP, by class.
-	aggregates     [256]atomic.Pointer[aggregate]
-	firstAggregate atomic.Pointer[aggregate]
-	capacity       *capacity.Peer
-	catchUp        peerCatchUp
-
-	// These are guarded by Node.backboneMutex.
-	link        failover.Neighbor
-	isReachable bool
-	pathStates  pathStates
-
-	// These are guarded by reporter.mutex.
-	reportedDelays [wire.MaxProviders]reportedDelay
-	pathRates      [wire.MaxProviders]struct{ sent, received rateMeter }
-	countedBytes   [wire.MaxProviders]byteCounts
 }
 
 // apply reports whether update changed a provider or a PoP.
@@ -98,11 +72,9 @@ func (n *Node) compileTopology(next *snapshot) {
 	n.compilePorts(next)
 
 	for existing := range previous.allNeighbors {
-		entry := next.findPoP(existing.id)
-		if key := existing.peer.PublicKey(); entry != nil && slices.Equal(entry.endpoint.GetPublicKey(), key[:]) {
+		if entry := next.findPoP(existing.id); n.removeLinks(existing, entry.getEndpoint()) > 0 {
 			entry.neighbor = existing
 		} else {
-			n.mesh.RemovePeer(existing.peer)
 			n.refreshNeighbor(existing)
 		}
 	}
@@ -111,7 +83,18 @@ func (n *Node) compileTopology(next *snapshot) {
 			n.configureNeighbor(entry, &next.ports)
 		}
 	}
+	own := next.findPoP(n.id).getEndpoint()
+	n.removeLinks(&n.siblings, own)
+	n.configureLinks(&n.siblings, own, &next.ports)
 	n.configureCapacities(next)
+}
+
+// getEndpoint returns nil if e is nil.
+func (e *popEntry) getEndpoint() *vasterlinev1.PopEndpoint {
+	if e == nil {
+		return nil
+	}
+	return e.endpoint
 }
 
 // compilePorts keeps the ports that are both declared in the configuration and bound locally.
@@ -121,7 +104,7 @@ func (n *Node) compilePorts(next *snapshot) {
 	if self == nil {
 		return
 	}
-	_, declared, _ := mesh.ParseEndpoint(self.endpoint)
+	declared := mesh.ParsePorts(self.endpoint)
 	next.ports.Drained, next.isDrained = declared.Drained, self.endpoint.GetDrained()
 	for name, id := range n.topology.providerIDs {
 		provider, localIndex := wire.ProviderID(id), slices.Index(n.portNames, name)
@@ -138,24 +121,14 @@ func (n *Node) compilePorts(next *snapshot) {
 }
 
 func (n *Node) configureNeighbor(entry *popEntry, ports *mesh.PeerConfig) {
-	publicKey, config, hasJoined := mesh.ParseEndpoint(entry.endpoint)
-	if !hasJoined {
+	if len(mesh.ParseMembers(entry.endpoint)) == 0 {
 		return
 	}
 	if entry.neighbor == nil {
 		entry.neighbor = &neighbor{id: wire.PoPID(entry.endpoint.GetId()), name: entry.endpoint.GetName()}
-		entry.neighbor.peer = n.mesh.NewPeer(publicKey, mesh.RoleNeighbor, entry.neighbor)
-		limits := capacity.NewPeer(entry.neighbor)
-		entry.neighbor.capacity = limits
-		entry.neighbor.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
-			return n.capacity.AdmitsBulk(now, limits, provider, true)
-		})
 	}
-	config.Profile = link.Profile{ProbeInterval: link.BackboneProbeInterval, Backbone: true}
-	config.Providers &= ports.Providers
-	config.Drained |= ports.Drained
-	for provider := range config.Addresses {
-		config.Addresses[provider].LocalIndex = ports.Addresses[provider].LocalIndex
+	previous := entry.neighbor.members.GetView()
+	if n.configureLinks(entry.neighbor, entry.endpoint, ports); entry.neighbor.members.GetView().Representative != previous.Representative {
+		n.refreshNeighbor(entry.neighbor)
 	}
-	entry.neighbor.peer.Configure(&config)
 }

@@ -69,6 +69,9 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 	t.config, t.Ingress, t.Revision = w.config, self.endpoint.Name, w.config.revision
 	t.sourcePaths = [2]wire.TracedPath{w.describeAccessPath(attached, 0), w.describeAccessPath(attached, 1)}
 	t.role = w.getIngressRole(attached, self)
+	if len(self.endpoint.Members) > 0 {
+		t.IngressMember = new(uint32(w.node.self.Index))
+	}
 
 	decision := w.config.policy.Classify(source.ID, flow)
 	if rule := decision.Rule; rule != nil {
@@ -118,6 +121,9 @@ func (w *worker) planTraceRoutes(t *trace, packet *classifiedPacket) {
 		Kind: wire.PayloadRequest, Service: packet.class.Service,
 	}
 	t.Epoch = stamp.Epoch.String()
+	if remote := egress.aggregate.egress; len(w.config.findPoP(remote.id).endpoint.Members) > 0 {
+		t.EgressMember = new(uint32(packet.selectEgressLink(remote, 0).index))
+	}
 	chosen := &egress.routes.Routes[egress.limits.FindRouteIndex(packet.destination.Tenant, packet.flowLabel)]
 	for copyNumber, candidate := range chosen.Copies[:packet.class.Copies] {
 		if stamp.Segments, stamp.Copy = candidate.Segments, uint8(copyNumber); stamp.Segments.Len() > 0 {

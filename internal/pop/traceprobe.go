@@ -52,6 +52,12 @@ func (w *worker) newTraceProbes(stamp wire.Stamp, destination wire.SiteID) []*tr
 			probe.message.Next = remaining[0]
 			clear(remaining)
 		}
+		if probed, key := w.config.findNeighbor(id), stamp.FlowLabel; probed != nil {
+			if index == len(probes)-1 {
+				key = uint32(destination)
+			}
+			probe.stamp.EgressMember = probed.selectLink(key, stamp.Copy).index
+		}
 		probes[index] = probe
 	}
 	probes[0].isAnswered, probes[0].next = true, w.describeNextPath(probes[0].message, stamp.Copy)
@@ -100,7 +106,7 @@ func (w *worker) answerTraceProbe(header wire.RouteHeader, probe wire.TraceProbe
 	for index := range header.Index() {
 		reverse[index+1] = wire.NewSegment(reverse[index+1].PoP(), header.Segment(header.Index()-index).Provider())
 	}
-	w.sendReply(reverse, wire.TraceReply{ID: probe.ID, SendTime: probe.SendTime, Next: w.describeNextPath(probe, header.Copy())})
+	w.sendReply(reverse, header.Ingress().Index, wire.TraceReply{ID: probe.ID, SendTime: probe.SendTime, Next: w.describeNextPath(probe, header.Copy())})
 }
 
 func (w *worker) handleTraceReply(sender wire.PoPID, reply wire.TraceReply) {
@@ -121,7 +127,7 @@ func (w *worker) describeNextPath(probe wire.TraceProbe, copyNumber uint8) wire.
 	if next == nil {
 		return wire.TracedPath{Provider: wire.AnyProvider}
 	}
-	return describeSelection(next.peer.Selection(), probe.Next.Provider(), copyNumber)
+	return describeSelection(next.getLink().peer.Selection(), probe.Next.Provider(), copyNumber)
 }
 
 func describeSelection(selection link.Selection, preferred wire.ProviderID, copyNumber uint8) wire.TracedPath {

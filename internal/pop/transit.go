@@ -32,20 +32,25 @@ func (w *worker) validateSegments(sender *neighbor, header wire.RouteHeader) boo
 func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reason {
 	nextID := header.Segment(header.Index() + 1).PoP()
 	next := w.config.findNeighbor(nextID)
-	if next == nil || next.peer.Selection().Quality() <= link.Suspect {
-		if allowsReply(header) && w.replies.allow(w.Now(), replyKey{replyHopDown, uint32(header.Segment(0).PoP()), uint32(nextID)}) {
+	if next == nil || next.getLink().peer.Selection().Quality() <= link.Suspect {
+		if allowsReply(header) && w.replies.allow(w.Now(), replyKey{replyHopDown, header.Ingress().Pack(), uint32(nextID)}) {
 			w.notifyIngress(header, wire.HopDown{Next: nextID})
 		}
 		if next == nil {
 			return drop.UnknownPoP
 		}
 		// The packet is sent all the same, in case the alarm is false.
-	} else if next.peer.Selection().IsSilent() {
+	} else if next.getLink().peer.Selection().IsSilent() {
 		w.reportSilence(header, wire.Silence{Next: nextID})
 	}
+	w.reportEgressMember(header, next)
 	header.AdvanceIndex()
-	hop := w.selectHop(next, header)
-	if !w.admitsPacket(next, header, hop) {
+	nextLink := selectNextLink(next, header)
+	if nextLink == nil {
+		return drop.UnknownPoP
+	}
+	hop := w.selectHop(nextLink, header)
+	if !w.admitsPacket(nextLink, header, hop) {
 		return drop.UtilizationLimit
 	}
 	if header.Kind() == wire.PayloadPacket {
@@ -57,7 +62,7 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 
 // selectHop returns the path to next, the current segment of header: on the preferred provider
 // unless another one is in a better state.
-func (w *worker) selectHop(next *neighbor, header wire.RouteHeader) mesh.Hop {
+func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	selection, provider := next.peer.Selection(), header.Segment(header.Index()).Provider()
 	// A flap costs a class with two copies no packet, but a substitute may be the other copy's provider.
 	if !selection.IsHeldDown(provider) || w.countCopies(header) == 1 {

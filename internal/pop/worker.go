@@ -8,6 +8,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
@@ -76,10 +77,12 @@ type worker struct {
 func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
 	w.config = w.node.snapshot.Load()
 	switch sender := peer.Owner.(type) {
-	case *neighbor:
+	case *memberLink:
 		switch recordType {
 		case wire.RecordRouted:
-			return w.handleRouted(sender, value)
+			return w.handleRouted(sender.pop, value)
+		case wire.RecordMessage:
+			return w.handleSiblingMessage(sender, value)
 		case wire.RecordLoadTest:
 			w.loadRecords.PaddingBytes += len(value)
 			return drop.None
@@ -88,7 +91,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 		case wire.RecordLoadFeedback:
 			return w.handleLoadFeedback(sender, value)
 		case wire.RecordStatus:
-			return w.handleBackboneStatus(sender, peer, value)
+			return w.handleBackboneStatus(sender, value)
 		}
 	case *attachedSite:
 		switch recordType {
@@ -109,8 +112,14 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 			w.announceSiteFailure(site)
 		}
 	}
-	changed, ok := peer.Owner.(*neighbor)
-	if !ok {
+	if changed, ok := peer.Owner.(*memberLink); ok {
+		changed.pop.checkMembers(changed.pop.members.SetState(changed.index, member.GradeLink(peer.Selection())))
+		w.handleNeighborChange(changed.pop)
+	}
+}
+
+func (w *worker) handleNeighborChange(changed *neighbor) {
+	if changed == &w.node.siblings {
 		return
 	}
 	wasReady := w.node.isReadyAt(w.Now())
@@ -138,7 +147,7 @@ func (w *worker) AppendStatus(buffer []byte, peer *mesh.Peer) []byte {
 		w.config = w.node.snapshot.Load()
 		return w.buildAccessStatus(site).Append(buffer)
 	}
-	return w.node.appendBackboneStatus(buffer)
+	return w.node.appendBackboneStatus(buffer, peer.Owner.(*memberLink))
 }
 
 // FinishBatch implements mesh.Handler.

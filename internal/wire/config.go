@@ -49,6 +49,7 @@ const backboneStatusSize = 14
 
 // BackboneStatus is the value of a RecordStatus between PoPs.
 type BackboneStatus struct {
+	MemberStatus
 	// IsCatchingUp means that the sender carries transit traffic, but handles no site packet.
 	IsCatchingUp bool
 	Config       ConfigStatus
@@ -61,17 +62,18 @@ func (s BackboneStatus) Append(buffer []byte) []byte {
 	if s.IsCatchingUp {
 		flags = 1
 	}
-	buffer = binary.BigEndian.AppendUint64(append(buffer, flags, s.Config.Version.Generation), s.Config.Version.Revision)
+	buffer = binary.BigEndian.AppendUint64(append(s.append(buffer), flags, s.Config.Version.Generation), s.Config.Version.Revision)
 	return append(binary.BigEndian.AppendUint32(buffer, s.Config.Digest), s.Reachable...)
 }
 
 // ParseBackboneStatus decodes the value of a RecordStatus between PoPs. The result aliases value.
 func ParseBackboneStatus(value []byte) (BackboneStatus, bool) {
-	if len(value) < backboneStatusSize {
+	if len(value) < memberStatusSize+backboneStatusSize {
 		return BackboneStatus{}, false
 	}
+	member, value := parseMemberStatus(value), value[memberStatusSize:]
 	config := ConfigStatus{ConfigVersion{value[1], binary.BigEndian.Uint64(value[2:])}, binary.BigEndian.Uint32(value[10:])}
-	return BackboneStatus{value[0]&1 != 0, config, value[backboneStatusSize:]}, true
+	return BackboneStatus{member, value[0]&1 != 0, config, value[backboneStatusSize:]}, true
 }
 
 // HashRoute hashes a prefix in canonical form. AccessStatus.RoutesDigest is the sum over a tenant's

@@ -41,28 +41,73 @@ func (s MemberSet) All(yield func(MemberIndex) bool) {
 	}
 }
 
-// MemberStatus is the value of a RecordMemberStatus. A member of a PoP that has several sends it with each RecordStatus.
+// Pack returns a number that is unique to the member.
+func (id MemberID) Pack() uint32 { return uint32(id.PoP)*MaxMembers + uint32(id.Index) }
+
+const memberStatusSize = 10
+
+// MemberStatus starts every RecordStatus.
 type MemberStatus struct {
+	// IsReady is false while the member lacks routes, a backbone or a current configuration.
+	IsReady bool
+	// IsDesignated claims the role of probing the PoP's idle paths.
+	IsDesignated bool
 	// Weight is the member's share of the PoP's sites and transit flows, relative to the other members.
 	// With 0 it asks for none.
 	Weight uint16
-	// IsDesignated claims the role of probing the PoP's idle paths.
-	IsDesignated bool
 	// Unreachable holds the other members that the sender does not reach.
 	Unreachable MemberSet
-	// Only the other members use these two.
+	// Only the other members get these two.
 	WorkingPortCount uint8
 	PacketsPerSecond uint32
 }
 
-// Append appends the encoded status to buffer.
-func (s MemberStatus) Append(buffer []byte) []byte {
-	buffer, _ = binary.Append(buffer, binary.BigEndian, s) // It fails only for fields of variable size.
-	return buffer
+func (s MemberStatus) append(buffer []byte) []byte {
+	var flags byte
+	if s.IsReady {
+		flags |= 1
+	}
+	if s.IsDesignated {
+		flags |= 2
+	}
+	buffer = binary.BigEndian.AppendUint16(append(buffer, flags), s.Weight)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(s.Unreachable))
+	return binary.BigEndian.AppendUint32(append(buffer, s.WorkingPortCount), s.PacketsPerSecond)
 }
 
-// ParseMemberStatus decodes the value of a RecordMemberStatus.
-func ParseMemberStatus(value []byte) (status MemberStatus, ok bool) {
-	_, err := binary.Decode(value, binary.BigEndian, &status)
-	return status, err == nil
+func parseMemberStatus(value []byte) MemberStatus {
+	return MemberStatus{
+		IsReady: value[0]&1 != 0, IsDesignated: value[0]&2 != 0, Weight: binary.BigEndian.Uint16(value[1:]),
+		Unreachable: MemberSet(binary.BigEndian.Uint16(value[3:])), WorkingPortCount: value[5], PacketsPerSecond: binary.BigEndian.Uint32(value[6:]),
+	}
 }
+
+// Types of the messages about members.
+const (
+	MessageMemberNotice MessageType = iota + 80
+	MessageRouterList
+	MessageRouterPacket
+)
+
+// MemberNotice tells an ingress which members of an egress PoP the sender would choose.
+type MemberNotice struct {
+	PoP      PoPID
+	Eligible MemberSet
+}
+
+// RouterList precedes the IDs of sites whose WireGuard routers are attached to the sender, between members of a PoP.
+type RouterList struct{}
+
+// RouterPacket precedes an IP packet for a site of the recipient's RouterList.
+type RouterPacket struct {
+	Site SiteID
+}
+
+// Type implements Message.
+func (MemberNotice) Type() MessageType { return MessageMemberNotice }
+
+// Type implements Message.
+func (RouterList) Type() MessageType { return MessageRouterList }
+
+// Type implements Message.
+func (RouterPacket) Type() MessageType { return MessageRouterPacket }

@@ -21,12 +21,11 @@ func (s PoPSet) Add(pop PoPID) PoPSet {
 // Contains reports whether pop is in the set.
 func (s PoPSet) Contains(pop PoPID) bool { return int(pop/8) < len(s) && s[pop/8]&(1<<(pop%8)) != 0 }
 
-const accessStatusSize = 17
+const accessStatusSize = memberStatusSize + 16
 
 // AccessStatus is the value of a RecordStatus from a PoP to an edge.
 type AccessStatus struct {
-	// Ready is false while the PoP has no routes or no backbone.
-	Ready bool
+	MemberStatus
 	// SiteDigest changes with the site or its PoPs, and RoutesDigest with the tenant's prefixes.
 	SiteDigest   uint64
 	RoutesDigest uint64
@@ -42,11 +41,7 @@ func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
 
 // Append appends the encoded status to buffer.
 func (s AccessStatus) Append(buffer []byte) []byte {
-	var flags byte
-	if s.Ready {
-		flags = 1
-	}
-	buffer = binary.BigEndian.AppendUint64(append(buffer, flags), s.SiteDigest)
+	buffer = binary.BigEndian.AppendUint64(s.append(buffer), s.SiteDigest)
 	return binary.BigEndian.AppendUint64(buffer, s.RoutesDigest)
 }
 
@@ -56,9 +51,9 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 		return AccessStatus{}, false
 	}
 	return AccessStatus{
-		Ready:        value[0]&1 != 0,
-		SiteDigest:   binary.BigEndian.Uint64(value[1:]),
-		RoutesDigest: binary.BigEndian.Uint64(value[9:]),
+		MemberStatus: parseMemberStatus(value),
+		SiteDigest:   binary.BigEndian.Uint64(value[memberStatusSize:]),
+		RoutesDigest: binary.BigEndian.Uint64(value[memberStatusSize+8:]),
 	}, true
 }
 

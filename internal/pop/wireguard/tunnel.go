@@ -148,3 +148,6 @@ func (t *Tunnel) releaseIndexes(retainedCount int) {
 		t.server.tunnelsByIndex.Delete(t.indexes[0])
 	}
 }
+
+// GetPublicKey returns the key of the router.
+func (t *Tunnel) GetPublicKey() session.PublicKey { return t.PublicKey }

@@ -1,0 +1,227 @@
+package pop
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/member"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// standbyProbeInterval applies to each path between two PoPs, unless both members are designated.
+	standbyProbeInterval = 16 * time.Second
+	siblingProbeInterval = 250 * time.Millisecond
+	// handoverDuration lets a member that has become designated measure its paths before it reports them.
+	handoverDuration = 500 * time.Millisecond
+	// announcementCount is how often a changed status is sent on links that are seldom probed.
+	announcementCount = 2
+)
+
+// self is this node's part among the members of its PoP.
+type self struct {
+	// Self is guarded by Node.configMutex, apart from its constant fields.
+	member.Self
+	status atomic.Pointer[wire.MemberStatus]
+	// undesignatedAt is when another member was last designated.
+	undesignatedAt atomic.Int64
+
+	// designatedReachable is the set of PoPs that the designated member last reached, if that is another one.
+	designatedReachable atomic.Pointer[wire.PoPSet]
+
+	routersListedAt time.Duration
+	packetRate      rateMeter
+	announced       announcement
+	// pendingAnnouncementCount is how often announced has yet to be sent.
+	pendingAnnouncementCount int
+}
+
+// announcement is the part of a status that must not wait for the next probe.
+type announcement struct {
+	wire.MemberStatus
+	reachable string
+}
+
+func (n *Node) runMemberUpdates(ctx context.Context) {
+	for ctxtime.Sleep(ctx, member.UpdateInterval) == nil {
+		n.updateMemberStatus()
+	}
+}
+
+func (n *Node) updateMemberStatus() {
+	n.configMutex.Lock()
+	defer n.configMutex.Unlock()
+	now, config := n.mesh.Now(), n.snapshot.Load()
+	conditions := member.Conditions{IsReady: n.isReadyAt(now), PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets()))}
+	for provider := range config.ports.Providers.All() {
+		if !n.mesh.Monitor.IsPortDown(provider) {
+			conditions.WorkingPortCount++
+		}
+	}
+	for _, declared := range n.topology.pops[n.id].GetMembers() {
+		conditions.RateLimits[declared.GetIndex()%wire.MaxMembers] = declared.GetMaxPacketsPerSecond()
+	}
+	status := n.self.Update(now, &conditions)
+	previous := n.self.status.Swap(&status)
+	if !status.IsDesignated {
+		n.self.undesignatedAt.Store(int64(now))
+	}
+	for remote := range config.allLinks {
+		if profile := n.selectProfile(remote); profile != remote.config.Profile {
+			remote.config.Profile = profile
+			remote.peer.Configure(&remote.config)
+			remote.peer.CheckPaths()
+		}
+	}
+	if status.Weight != previous.Weight && n.hasSiblings() {
+		n.announceToEdges()
+	}
+	n.announceToPoPs(config)
+	n.announceRouters(now)
+}
+
+func (n *Node) hasSiblings() bool { return n.siblings.members.GetView().Joined&^(1<<n.self.Index) != 0 }
+
+// selectProfile gives one link between two PoPs the full probe rate, so that members add few probes.
+func (n *Node) selectProfile(remote *memberLink) link.Profile {
+	view := remote.pop.members.GetView()
+	switch {
+	case remote.pop == &n.siblings:
+		return link.Profile{ProbeInterval: siblingProbeInterval, Backbone: true}
+	case (n.self.status.Load().IsDesignated || !n.hasSiblings()) && (view.Designated == remote.index || view.Claiming.Contains(remote.index)):
+		return link.Profile{ProbeInterval: link.BackboneProbeInterval, Backbone: true}
+	}
+	return link.Profile{ProbeInterval: standbyProbeInterval, Backbone: true}
+}
+
+// getMemberStatus omits what only siblings use, so that the status of other PoPs seldom changes.
+func (n *Node) getMemberStatus(isForSibling bool) wire.MemberStatus {
+	status := *n.self.status.Load()
+	if !isForSibling {
+		status.WorkingPortCount, status.PacketsPerSecond = 0, 0
+	}
+	if status.IsReady = n.IsReady(); !status.IsReady {
+		status.Weight = 0
+	}
+	return status
+}
+
+func (n *Node) announceToEdges() {
+	w := n.workers[0]
+	w.submitTask(func() {
+		for site := range n.sites.all {
+			w.sendAccessStatus(site)
+		}
+	})
+}
+
+func (n *Node) announceToPoPs(config *snapshot) {
+	current := announcement{MemberStatus: n.getMemberStatus(false)}
+	if current.IsDesignated {
+		current.reachable = string(n.backbone.Load().reachable)
+	}
+	if current != n.self.announced {
+		n.self.announced, n.self.pendingAnnouncementCount = current, announcementCount
+	}
+	if n.self.pendingAnnouncementCount == 0 {
+		return
+	}
+	n.self.pendingAnnouncementCount--
+	w := n.workers[0]
+	var recipients []*memberLink
+	for remote := range config.allLinks {
+		if remote.config.Profile.ProbeInterval == standbyProbeInterval {
+			recipients = append(recipients, remote)
+		}
+	}
+	w.submitTask(func() {
+		for _, remote := range recipients {
+			w.sendBackboneStatus(remote)
+		}
+	})
+}
+
+func (w *worker) sendBackboneStatus(recipient *memberLink) {
+	w.scratch = w.node.appendBackboneStatus(w.scratch[:0], recipient)
+	w.SendControl(recipient.peer, wire.RecordStatus, w.scratch)
+}
+
+func (n *neighbor) checkMembers(indexes wire.MemberSet) {
+	for index := range indexes.All {
+		if checked := n.findLink(index); checked != nil {
+			checked.peer.CheckPaths()
+		}
+	}
+}
+
+// handleMemberStatus takes the reachable PoPs only from a designated member, because another seldom probes.
+func (w *worker) handleMemberStatus(sender *memberLink, status *wire.BackboneStatus) {
+	remote := sender.pop
+	previous := remote.members.GetView()
+	remote.checkMembers(remote.members.SetStatus(sender.index, status.MemberStatus))
+	view := remote.members.GetView()
+	if view.Representative != previous.Representative {
+		w.handleNeighborChange(remote)
+	}
+	switch {
+	case sender.index != view.Designated:
+	case remote == &w.node.siblings:
+		w.followDesignated(status.Reachable)
+	case w.node.tracker.SetReachable(remote.id, status.Reachable) && w.node.backbone.Load().isMinority:
+		w.node.refreshBackbone()
+	}
+}
+
+func (w *worker) handleMemberNotice(notice wire.MemberNotice) {
+	if remote := w.config.findNeighbor(notice.PoP); remote != nil {
+		remote.members.RecordNotice(notice.Eligible)
+		w.handleNeighborChange(remote)
+	}
+}
+
+// describeMember fills the fields of report that concern the members of the PoP.
+func (n *Node) describeMember(now time.Duration, report *controlv1.Report) {
+	status := n.getMemberStatus(false)
+	report.Member, report.MemberWeight, report.UnreachableMembers = uint32(n.self.Index), uint32(status.Weight), uint32(status.Unreachable)
+	report.IsUndesignated = n.hasSiblings() && (!status.IsDesignated || now-time.Duration(n.self.undesignatedAt.Load()) < member.UpdateInterval+handoverDuration)
+}
+
+// followDesignated checks the idle links that the designated member has just found to have failed or recovered.
+func (w *worker) followDesignated(reachable wire.PoPSet) {
+	previous := w.node.self.designatedReachable.Load()
+	if previous != nil && string(*previous) == string(reachable) {
+		return
+	}
+	w.node.self.designatedReachable.Store(new(slices.Clone(reachable)))
+	for remote := range w.config.allLinks {
+		if id := remote.pop.id; previous != nil && previous.Contains(id) != reachable.Contains(id) {
+			remote.peer.CheckPaths()
+		}
+	}
+}
+
+// selectNextLink returns the member of next that gets a record, or nil. header is already addressed to next.
+// Only the member that the payload is sealed for can end a route.
+func selectNextLink(next *neighbor, header wire.RouteHeader) *memberLink {
+	if next == nil {
+		return nil
+	}
+	if header.Index() == header.SegmentCount()-1 {
+		return next.findLink(header.Egress().Index)
+	}
+	return next.selectLink(header.FlowLabel(), header.Copy())
+}
+
+// reportEgressMember tells the ingress of header if it has sealed the payload for a member that it should avoid.
+func (w *worker) reportEgressMember(header wire.RouteHeader, next *neighbor) {
+	egress, eligible := header.Egress(), next.members.GetView().Eligible
+	if egress.PoP == next.id && !eligible.Contains(egress.Index) && header.Kind() == wire.PayloadPacket &&
+		w.replies.allow(w.Now(), replyKey{replyMembers, header.Ingress().Pack(), uint32(next.id)}) {
+		w.notifyIngress(header, wire.MemberNotice{PoP: next.id, Eligible: eligible})
+	}
+}

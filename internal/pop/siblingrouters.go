@@ -1,0 +1,135 @@
+package pop
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/pop/wireguard"
+	"vasterline.dev/vasterline/internal/session"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// A WireGuard router has a tunnel to one member only. That member lists it to the others, which hand it
+// the site's packets over the LAN. No other customer packet crosses two members of a PoP.
+
+const (
+	routerListInterval = time.Second
+	routerListLifetime = 4 * routerListInterval
+	// routerListSize fits a datagram on an MTU-limited path.
+	routerListSize = 800
+)
+
+// routerTunnel leads to a WireGuard router.
+type routerTunnel interface {
+	GetPublicKey() session.PublicKey
+	GetQuality() health.State
+	GetLocalIndex() int
+	SendPacket(packet []byte) drop.Reason
+	Close()
+}
+
+// siblingTunnel is the routerTunnel of a router that is attached to another member.
+type siblingTunnel struct {
+	site      wire.SiteID
+	publicKey session.PublicKey
+	owner     *memberLink
+	// worker sends all packets of the site, in order.
+	worker   *worker
+	listedAt atomic.Int64
+}
+
+func (t *siblingTunnel) GetPublicKey() session.PublicKey { return t.publicKey }
+
+func (t *siblingTunnel) GetQuality() health.State { return t.owner.peer.Selection().State() }
+
+func (*siblingTunnel) GetLocalIndex() int { return -1 }
+
+func (*siblingTunnel) Close() {}
+
+func (t *siblingTunnel) SendPacket(packet []byte) drop.Reason {
+	value := append(wire.AppendMessage(nil, wire.RouterPacket{Site: t.site}), packet...)
+	t.worker.submitTask(func() {
+		provider := t.owner.peer.Selection().SelectProvider(wire.AnyProvider, 0)
+		t.worker.SendRecord(mesh.Hop{Peer: t.owner.peer, Provider: provider, IsTraffic: true}, wire.RecordMessage, value)
+	})
+	return drop.None
+}
+
+// findOwnTunnel returns nil unless the site's router is attached to this member. s may be nil.
+func (s *attachedSite) findOwnTunnel() (tunnel *wireguard.Tunnel) {
+	if s != nil {
+		tunnel, _ = s.tunnel.(*wireguard.Tunnel)
+	}
+	return tunnel
+}
+
+// announceRouters also removes the routers that no member lists any more. The caller holds configMutex.
+func (n *Node) announceRouters(now time.Duration) {
+	if now-n.self.routersListedAt < routerListInterval {
+		return
+	}
+	n.self.routersListedAt = now
+	var list []byte
+	for site := range n.sites.all {
+		if remote, ok := site.tunnel.(*siblingTunnel); ok && now-time.Duration(remote.listedAt.Load()) > routerListLifetime {
+			n.detachSite(site)
+		} else if site.findOwnTunnel() != nil && site.getQuality() > health.Suspect {
+			list = binary.BigEndian.AppendUint32(list, uint32(site.id))
+		}
+	}
+	w := n.workers[0]
+	for part := range slices.Chunk(list, routerListSize) {
+		for sibling := range n.siblings.allLinks {
+			w.submitTask(func() { w.sendSiteMessage(sibling.peer, wire.RouterList{}, part) })
+		}
+	}
+}
+
+func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.Reason {
+	if sender.pop != &w.node.siblings {
+		return drop.WrongRole
+	}
+	if message, packet, ok := wire.ParseMessage[wire.RouterPacket](encoded); ok {
+		tunnel := w.node.sites.find(message.Site).findOwnTunnel()
+		if tunnel == nil || len(packet) > wireguard.MTU {
+			return drop.SiteUnreachable
+		}
+		w.counters[stageEgress].add(len(packet))
+		return tunnel.SendPacket(packet)
+	}
+	_, list, ok := wire.ParseMessage[wire.RouterList](encoded)
+	if !ok {
+		return w.handleConfigMessage(sender, wire.SegmentList{}, encoded)
+	}
+	if len(list)%4 != 0 {
+		return drop.Malformed
+	}
+	// A worker must not wait for a large configuration update. The list is repeated.
+	if w.node.configMutex.TryLock() {
+		defer w.node.configMutex.Unlock()
+		for id := range slices.Chunk(list, 4) {
+			w.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
+		}
+	}
+	return drop.None
+}
+
+// attachSiblingRouter replaces only a way to the site that has stopped working.
+func (w *worker) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
+	site, attached := w.node.snapshot.Load().policy.Site(id), w.node.sites.find(id)
+	if site == nil || site.PublicKey == [32]byte{} {
+		return
+	}
+	if attached.getQuality() <= health.Suspect {
+		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKey, owner: owner, worker: w.node.selectSiteWorker(id)}}
+		w.node.attachSite(attached, site)
+	}
+	if tunnel, ok := attached.tunnel.(*siblingTunnel); ok && tunnel.owner == owner {
+		tunnel.listedAt.Store(int64(w.Now()))
+	}
+}
