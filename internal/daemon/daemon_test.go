@@ -139,8 +139,13 @@ func TestNodesJoinAndRunFromTheirOwnFiles(t *testing.T) {
 	stopSecond()
 	stopFirst()
 	stopPoP()
-	require.NoError(t, os.Remove(filepath.Join(credentialsDirectory, pki.WireGuardKeyFile))) // An earlier build stored none.
-	startDaemon(t, pop, &nodeconfig.PoP{}, RunPoP)
+	stopPoP = startDaemon(t, pop, &nodeconfig.PoP{}, RunPoP)
 	pop.waitForResponse(t, "/readyz", "ready")
 	pop.waitForResponse(t, "/metrics", "vasterline_pop_leader_connected 0")
+
+	stopPoP()
+	require.NoError(t, os.Remove(filepath.Join(credentialsDirectory, pki.WireGuardKeyFile)))
+	var popConfig nodeconfig.PoP
+	require.NoError(t, nodeconfig.Read(pop.configPath, &popConfig))
+	assert.Regexp(t, `wireguard.key: no such file.*vasterline pop join`, RunPoP(t.Context(), &popConfig, t.Output()))
 }

@@ -86,7 +86,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		enrollment, enrollmentErr := agent.LoadEnrollment(config.CredentialsDirectory)
 		wireGuardKey, wireGuardErr := pki.LoadNoiseKey(config.CredentialsDirectory, pki.WireGuardKeyFile)
 		if errors.Is(wireGuardErr, fs.ErrNotExist) {
-			wireGuardErr = nil // The PoP joined without one.
+			wireGuardErr = fmt.Errorf(`%w; remove this PoP's configuration file and directories, and run "vasterline pop join" with a new token`, wireGuardErr)
 		}
 		if err := cmp.Or(credentialsErr, keyErr, wireGuardErr, enrollmentErr); err != nil {
 			return err

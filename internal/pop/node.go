@@ -5,7 +5,6 @@
 package pop
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdh"
 	"fmt"
@@ -34,7 +33,7 @@ type Options struct {
 	ID         wire.PoPID
 	Member     wire.MemberIndex
 	PrivateKey *ecdh.PrivateKey
-	// WireGuardKey defaults to PrivateKey.
+	// WireGuardKey must differ from PrivateKey. With nil, the PoP serves no WireGuard sites.
 	WireGuardKey *ecdh.PrivateKey
 	// Ports holds the listen address of each port, by provider name.
 	Ports map[string]netip.AddrPort
@@ -116,7 +115,7 @@ func New(options Options) (*Node, error) {
 			return node.routers.HandleDatagram(datagram, source)
 		},
 	})
-	node.routers = wireguard.NewServer(routerHost{node}, cmp.Or(options.WireGuardKey, options.PrivateKey), &node.mesh.Drops)
+	node.routers = wireguard.NewServer(routerHost{node}, options.WireGuardKey, &node.mesh.Drops)
 	for range conns {
 		added := &worker{node: node, tasks: make(chan func(), taskQueueSize)}
 		added.flows.Index = len(node.workers)

@@ -20,7 +20,7 @@ const (
 // admitInitiation limits a source address only after a cookie has proven it.
 // Otherwise datagrams that merely carry a router's address would use up its rate.
 func (s *Server) admitInitiation(data []byte, source mesh.Address) drop.Reason {
-	if len(data) != device.MessageInitiationSize || !s.macChecker.CheckMAC1(data) {
+	if s.privateKey == nil || len(data) != device.MessageInitiationSize || !s.macChecker.CheckMAC1(data) {
 		return drop.Forged
 	}
 	address := source.Remote.AppendTo(nil)

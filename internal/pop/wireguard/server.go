@@ -63,11 +63,13 @@ type datagram struct {
 	source mesh.Address
 }
 
-// NewServer returns a server without tunnels.
+// NewServer returns a server without tunnels. With a nil privateKey it rejects every handshake.
 func NewServer(host Host, privateKey *ecdh.PrivateKey, drops *drop.Counters) *Server {
 	s := &Server{host: host, privateKey: privateKey, drops: drops, initiations: make(chan datagram, initiationQueueSize)}
 	s.cookielessLimiter = rate.NewLimiter(cookielessPerSecond, cookielessBurst)
-	s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
+	if privateKey != nil {
+		s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
+	}
 	return s
 }
 
