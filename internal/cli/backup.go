@@ -65,16 +65,18 @@ func newRestoreCommand() *cobra.Command {
 
 Changes made after the backup are lost. Stop every replica first. Afterwards start this
 one, and add the others again with "replica add" and "controller join".
+The backup's tokens become invalid. The cluster publishes nothing until it has adopted
+the revocations of the newest configuration that a reachable PoP holds.
 On a host without a replica, use "controller init --from-backup".`,
 		Args: cobra.ExactArgs(1),
 	}
-	configPath := addConfigFlag(command, "controller")
+	configPath, isForced := addConfigFlag(command, "controller"), addForceRestoreFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var settings nodeconfig.Controller
 		if err := nodeconfig.Read(*configPath, &settings); err != nil {
 			return err
 		}
-		generation, err := daemon.RestoreReplica(&settings, arguments[0])
+		generation, err := daemon.RestoreReplica(&settings, arguments[0], *isForced)
 		if err != nil {
 			return err
 		}
@@ -83,4 +85,8 @@ On a host without a replica, use "controller init --from-backup".`,
 		return nil
 	}
 	return command
+}
+
+func addForceRestoreFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("force", false, "publish the backup without asking the PoPs; keys revoked after it become valid again")
 }

@@ -35,10 +35,11 @@ func newControllerInitCommand() *cobra.Command {
 	configPath := addNewNodeFlags(command, "controller", &config.Common)
 	setAPIDefaults := addReplicaAddressFlags(command, &config)
 	backupPath := command.Flags().String("from-backup", "", "rebuild the cluster from this backup `file`, as its replica --name")
+	isForced := addForceRestoreFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		setAPIDefaults()
 		if command.Flags().Changed("from-backup") {
-			_, err = daemon.InitClusterFromBackup(*configPath, &config, *backupPath)
+			_, err = daemon.InitClusterFromBackup(*configPath, &config, *backupPath, *isForced)
 		} else {
 			_, err = daemon.InitCluster(*configPath, &config)
 		}

@@ -165,9 +165,12 @@ func (s *State) Preview(command *statev1.Command) (*vasterlinev1.ApplyResponse, 
 // of its token.
 func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	t.now = time.Unix(0, command.UnixTimeNs)
-	if inventory := command.GetInventory(); inventory != nil {
-		t.next.setInventory(inventory)
+	switch request := command.Request.(type) { // The leader's own commands have no token.
+	case *statev1.Command_Inventory:
+		t.next.setInventory(request.Inventory)
 		return nil
+	case *statev1.Command_FinishRestore:
+		return t.finishRestore(request.FinishRestore)
 	}
 	if t.actor, err = t.base.authenticateToken(command.Token, t.now); err != nil {
 		return err

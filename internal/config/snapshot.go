@@ -57,16 +57,17 @@ func (s *State) AddAdminToken(name string, now time.Time) (*State, *vasterlinev1
 // Marshal encodes a snapshot. Equal states have equal snapshots.
 func (s *State) Marshal() ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(&statev1.Snapshot{
-		FormatVersion: selectFormat(s.inventory != nil),
-		Inventory:     s.inventory,
-		Revision:      s.revision,
-		LastTenantId:  s.lastTenantID,
-		LastSiteId:    s.lastSiteID,
-		LastNodeId:    s.lastNodeID,
-		Objects:       s.objects.Values(),
-		Tokens:        s.tokens.Values(),
-		AuditEntries:  s.audit.entries,
-		Results:       s.results.entries,
+		FormatVersion:  selectFormat(s.inventory != nil || s.pendingRestore != nil),
+		PendingRestore: s.pendingRestore,
+		Inventory:      s.inventory,
+		Revision:       s.revision,
+		LastTenantId:   s.lastTenantID,
+		LastSiteId:     s.lastSiteID,
+		LastNodeId:     s.lastNodeID,
+		Objects:        s.objects.Values(),
+		Tokens:         s.tokens.Values(),
+		AuditEntries:   s.audit.entries,
+		Results:        s.results.entries,
 	})
 }
 
@@ -78,11 +79,12 @@ func UnmarshalState(data []byte) (*State, error) {
 		return nil, err
 	}
 	state := &State{
-		revision:     snapshot.Revision,
-		lastTenantID: snapshot.LastTenantId,
-		lastSiteID:   snapshot.LastSiteId,
-		lastNodeID:   snapshot.LastNodeId,
-		inventory:    snapshot.Inventory,
+		revision:       snapshot.Revision,
+		lastTenantID:   snapshot.LastTenantId,
+		lastSiteID:     snapshot.LastSiteId,
+		lastNodeID:     snapshot.LastNodeId,
+		inventory:      snapshot.Inventory,
+		pendingRestore: snapshot.PendingRestore,
 	}
 	for _, object := range snapshot.Objects {
 		key := newObjectKey(object.GetKindAndName())

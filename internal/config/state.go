@@ -19,12 +19,13 @@ import (
 
 // State is the state after some prefix of the log. Callers must not modify what it returns.
 type State struct {
-	generation   uint32
-	revision     uint64
-	lastTenantID uint32
-	lastSiteID   uint32
-	lastNodeID   uint64
-	inventory    *statev1.Inventory
+	generation     uint32
+	revision       uint64
+	lastTenantID   uint32
+	lastSiteID     uint32
+	lastNodeID     uint64
+	inventory      *statev1.Inventory
+	pendingRestore *statev1.PendingRestore
 
 	objects btree.Map[objectKey, *vasterlinev1.Object]
 	tokens  btree.Map[string, *vasterlinev1.Token]

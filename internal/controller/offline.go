@@ -52,7 +52,7 @@ func Init(settings *nodeconfig.Controller) (client.Options, error) {
 
 // InitFromBackup is Restore for a host without credentials. The host takes the identity of the
 // backup's replica with the name in settings.
-func InitFromBackup(settings *nodeconfig.Controller, backup *backupfile.Backup) (client.Options, error) {
+func InitFromBackup(settings *nodeconfig.Controller, backup *backupfile.Backup, isForced bool) (client.Options, error) {
 	nodeID, exists := backup.ReplicaNodeIDs[settings.Name]
 	if !exists {
 		return client.Options{}, fmt.Errorf("the backup has no replica named %q (expected one of: %s)",
@@ -62,14 +62,14 @@ func InitFromBackup(settings *nodeconfig.Controller, backup *backupfile.Backup) 
 	if _, err := backup.Authority.CreateCredentials(settings.CredentialsDirectory, identity, getAPIHost(settings)); err != nil {
 		return client.Options{}, err
 	}
-	profile, _, err := Restore(settings, backup)
+	profile, _, err := Restore(settings, backup, isForced)
 	return profile, err
 }
 
 // Restore turns a stopped replica into a cluster of one that holds backup, in a new generation. It
-// returns the profile of a new admin token, "restored", because the operator's own token may be
-// newer than the backup.
-func Restore(settings *nodeconfig.Controller, backup *backupfile.Backup) (profile client.Options, generation uint8, err error) {
+// returns the profile of a new admin token, "restored", which is then the only valid one. With isForced, the
+// cluster publishes the backup without the revocations that PoPs hold.
+func Restore(settings *nodeconfig.Controller, backup *backupfile.Backup, isForced bool) (profile client.Options, generation uint8, err error) {
 	credentials, err := loadCredentials(settings)
 	if err != nil {
 		return profile, 0, err
@@ -83,7 +83,7 @@ func Restore(settings *nodeconfig.Controller, backup *backupfile.Backup) (profil
 		return profile, 0, err
 	}
 	seed.Members = []store.Member{newMember(settings, credentials.Identity().NodeID)}
-	if profile, err = completeSeed(&seed, state, credentials.Authority(), "restored"); err != nil {
+	if profile, err = completeSeed(&seed, state.PrepareRestore(isForced), credentials.Authority(), "restored"); err != nil {
 		return profile, 0, err
 	}
 	generation, err = store.Restore(getDirectories(settings), seed)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -97,8 +98,9 @@ func (r *Replica) openStore() (*store.Store, error) {
 		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {
 			return r.endpoint.Dial(ctx, transport.ProtocolRaft, member.ID, member.Addresses)
 		},
-		OnLeadership: r.runPlanner,
-		Logger:       r.options.Logger,
+		OnLeadership:    r.runLeader,
+		HasAllWitnesses: r.areAllPoPsConnected,
+		Logger:          r.options.Logger,
 	})
 }
 
@@ -117,7 +119,17 @@ func (r *Replica) Run(ctx context.Context) error {
 // IsReady reports whether the replica can serve reads and writes.
 func (r *Replica) IsReady() bool { return r.store.Status().IsServing() }
 
-// runPlanner computes and publishes routes for one period of leadership.
+// runLeader runs for one period of leadership.
+func (r *Replica) runLeader(ctx context.Context, leadership store.Leadership) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { r.maintainInventory(ctx) })
+	if r.finishRestore(ctx) == nil {
+		r.runPlanner(ctx, leadership)
+	}
+}
+
+// runPlanner computes routes, and publishes them and the configuration, until ctx ends.
 func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
 	changed := r.machine.Changed()
 	applied := r.machine.UpdateSince(0, 0)
@@ -125,10 +137,6 @@ func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
 	var group errgroup.Group
 	group.Go(func() error {
 		return r.planner.Run(ctx, leadership.Generation, uint32(leadership.Term), r.publisher.Lead(ctx, leadership))
-	})
-	group.Go(func() error {
-		r.maintainInventory(ctx)
-		return nil
 	})
 	for ctx.Err() == nil {
 		select {

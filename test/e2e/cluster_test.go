@@ -110,11 +110,17 @@ func startCluster(t *testing.T, programs ...string) *cluster {
 	return startClusterOnUnderlay(t, ipv4Underlay, programs...)
 }
 
-func startClusterOnUnderlay(t *testing.T, underlay underlay, programs ...string) *cluster {
+// newCluster returns a cluster without nodes.
+func newCluster(t *testing.T, underlay underlay, programs ...string) *cluster {
 	skipWithoutNamespaces(t, append(programs, "nsenter", "ip", "ping")...)
 	c := &cluster{shell: newShell(t), backbone: newHost(t), processes: map[string]*exec.Cmd{}, underlay: underlay}
 	c.backbone.requireScript(`ip link add underlay address 02:00:00:00:00:01 up type bridge mcast_snooping 0
 		for i in {1..3} {1..3}{1,2}; do ip address add %s dev underlay; done`, underlay.formatPrefix("$i"))
+	return c
+}
+
+func startClusterOnUnderlay(t *testing.T, underlay underlay, programs ...string) *cluster {
+	c := newCluster(t, underlay, programs...)
 	c.enrollNode(c.backbone, "controller", "controller", "init "+c.formatReplicaFlags(1))
 	c.applyManifest(regexp.MustCompile(`192\.0\.2\.(\d+)`).ReplaceAllString(clusterManifest, underlay.formatHost("${1}")))
 	for _, name := range clusterPoPs {

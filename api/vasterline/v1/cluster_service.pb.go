@@ -170,7 +170,7 @@ type GetStatusResponse struct {
 	Replicas   []*Replica `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// By kind.
 	ObjectCounts map[string]uint32 `protobuf:"bytes,8,rep,name=object_counts,json=objectCounts,proto3" json:"object_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// leader, follower, electing, no_majority, recovering, disk_stalled, fenced or removed.
+	// leader, follower, electing, no_majority, recovering, disk_stalled, diverged, fenced, restoring or removed.
 	State string `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// The version and features of the replicas and PoPs.
 	Software      []*SoftwareGroup `protobuf:"bytes,10,rep,name=software,proto3" json:"software,omitempty"`

@@ -38,6 +38,9 @@ func (s *server) GetStatus(ctx context.Context, _ *connect.Request[vasterlinev1.
 		ObjectCounts: map[string]uint32{},
 		Software:     groupSoftware(s.ListSoftware()),
 	}
+	if status.IsServing() && state.IsRestorePending() {
+		response.State = "restoring"
+	}
 	for _, kind := range vasterlinev1.Kinds {
 		response.ObjectCounts[kind] = uint32(state.CountObjects(kind))
 	}

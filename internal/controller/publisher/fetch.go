@@ -26,6 +26,8 @@ func (p *Publisher) FetchNewestConfig(ctx context.Context) (*vasterlinev1.Config
 	p.mutex.Lock()
 	sessions := slices.Collect(maps.Values(p.sessions))
 	p.mutex.Unlock()
+	// Version 0.1.0 reports no features, holds no signed revision and does not answer the query.
+	sessions = slices.DeleteFunc(sessions, func(s *session) bool { return len(s.software.Load().GetFeatures()) == 0 })
 
 	var group errgroup.Group
 	headers := make([]*controlv1.SignedConfig, len(sessions))

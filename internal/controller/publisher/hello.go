@@ -9,6 +9,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/feature"
 )
 
@@ -17,9 +18,12 @@ const maxSoftwareBytes = 16 << 10
 
 var versionPattern = regexp.MustCompile(`^[0-9A-Za-z.+~-]{1,64}$`)
 
-// handleHello records the software of the PoP from the first message of its session, which in version
-// 0.1.0 is no hello.
+// handleHello records the PoP's witness, and its software from the first message of its session, which in
+// version 0.1.0 is no hello.
 func (s *session) handleHello(hello *controlv1.Hello) error {
+	if witness := hello.GetWitness(); witness != nil && s.witnessKey.isAuthentic(witness) {
+		s.options.Cluster.ObserveWitness(convertWitness(witness))
+	}
 	if s.software.Load() != nil {
 		return nil
 	}
@@ -30,6 +34,11 @@ func (s *session) handleHello(hello *controlv1.Hello) error {
 	// The copy omits the fields of a newer PoP, which replicas could not apply.
 	s.software.Store(&vasterlinev1.Software{Version: reported.Version, Features: reported.Features})
 	return nil
+}
+
+func convertWitness(witness *controlv1.Witness) store.Witness {
+	version := witness.ConfigVersion
+	return store.Witness{Generation: uint8(version.GetGeneration()), Term: witness.Term, Revision: version.GetRevision()}
 }
 
 // ListSoftware returns the software of the connected PoPs, by node ID.

@@ -43,6 +43,7 @@ type ConfigSource interface {
 // Cluster is implemented by *store.Store.
 type Cluster interface {
 	Members() []store.Member
+	ObserveWitness(store.Witness)
 	CheckWitness(context.Context, store.Witness) error
 }
 

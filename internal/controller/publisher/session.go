@@ -187,9 +187,7 @@ func (s *session) handleSubscription(ctx context.Context, subscription *controlv
 	if witness := subscription.Witness; s.witnessKey.isAuthentic(witness) {
 		ctx, cancel := context.WithTimeout(ctx, transport.IdleTimeout)
 		defer cancel()
-		version := witness.ConfigVersion
-		held := store.Witness{Generation: uint8(version.GetGeneration()), Term: witness.Term, Revision: version.GetRevision()}
-		if err := s.options.Cluster.CheckWitness(ctx, held); err != nil {
+		if err := s.options.Cluster.CheckWitness(ctx, convertWitness(witness)); err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ func (s *Store) Collect(output chan<- prometheus.Metric) {
 	}
 	status := s.Status()
 	for _, state := range []State{
-		StateLeader, StateFollower, StateElecting, StateNoMajority, StateRecovering, StateDiskStall, StateFenced, StateRemoved, StateStopped,
+		StateLeader, StateFollower, StateElecting, StateNoMajority, StateRecovering, StateDiskStall, StateDiverged, StateFenced, StateRemoved, StateStopped,
 	} {
 		var value uint64
 		if state == status.State {

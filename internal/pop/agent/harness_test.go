@@ -114,6 +114,8 @@ func (c *testCluster) Members() []store.Member {
 	return slices.Clone(c.members)
 }
 
+func (*testCluster) ObserveWitness(store.Witness) {}
+
 func (c *testCluster) CheckWitness(_ context.Context, witness store.Witness) error {
 	c.lastWitness.Store(&witness)
 	return nil

@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Join
 	//	*Command_RemoveReplica
 	//	*Command_Inventory
+	//	*Command_FinishRestore
 	Request isCommand_Request `protobuf_oneof:"request"`
 	// The member with the name of the replica that joins or is removed, or 0.
 	ReplicaNodeId uint64 `protobuf:"varint,12,opt,name=replica_node_id,json=replicaNodeId,proto3" json:"replica_node_id,omitempty"`
@@ -183,6 +184,15 @@ func (x *Command) GetInventory() *Inventory {
 	return nil
 }
 
+func (x *Command) GetFinishRestore() *FinishRestore {
+	if x != nil {
+		if x, ok := x.Request.(*Command_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReplicaNodeId() uint64 {
 	if x != nil {
 		return x.ReplicaNodeId
@@ -220,6 +230,11 @@ type Command_Inventory struct {
 	Inventory *Inventory `protobuf:"bytes,30,opt,name=inventory,proto3,oneof"`
 }
 
+type Command_FinishRestore struct {
+	// From the leader, without a token.
+	FinishRestore *FinishRestore `protobuf:"bytes,31,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
 func (*Command_Apply) isCommand_Request() {}
 
 func (*Command_CreateTokens) isCommand_Request() {}
@@ -231,6 +246,8 @@ func (*Command_Join) isCommand_Request() {}
 func (*Command_RemoveReplica) isCommand_Request() {}
 
 func (*Command_Inventory) isCommand_Request() {}
+
+func (*Command_FinishRestore) isCommand_Request() {}
 
 // Inventory is the software of the cluster's replicas and PoPs.
 type Inventory struct {
@@ -287,6 +304,105 @@ func (x *Inventory) GetNodes() []*v1.NodeSoftware {
 	return nil
 }
 
+// PendingRestore describes the backup of a state that lacks the revocations made after it.
+type PendingRestore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastNodeId    uint64                 `protobuf:"varint,2,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRestore) Reset() {
+	*x = PendingRestore{}
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRestore) ProtoMessage() {}
+
+func (x *PendingRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRestore.ProtoReflect.Descriptor instead.
+func (*PendingRestore) Descriptor() ([]byte, []int) {
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PendingRestore) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PendingRestore) GetLastNodeId() uint64 {
+	if x != nil {
+		return x.LastNodeId
+	}
+	return 0
+}
+
+// FinishRestore revokes nodes and ends a PendingRestore.
+type FinishRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted.
+	RevokedNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=revoked_node_ids,json=revokedNodeIds,proto3" json:"revoked_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinishRestore) Reset() {
+	*x = FinishRestore{}
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestore) ProtoMessage() {}
+
+func (x *FinishRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
+func (*FinishRestore) Descriptor() ([]byte, []int) {
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FinishRestore) GetRevokedNodeIds() []uint64 {
+	if x != nil {
+		return x.RevokedNodeIds
+	}
+	return nil
+}
+
 // TokenId distinguishes a token from earlier ones of the same name.
 type TokenId struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +414,7 @@ type TokenId struct {
 
 func (x *TokenId) Reset() {
 	*x = TokenId{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +426,7 @@ func (x *TokenId) String() string {
 func (*TokenId) ProtoMessage() {}
 
 func (x *TokenId) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[2]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +439,7 @@ func (x *TokenId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenId.ProtoReflect.Descriptor instead.
 func (*TokenId) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenId) GetName() string {
@@ -359,7 +475,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +487,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +500,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetRequestKey() []byte {
@@ -449,14 +565,15 @@ type Snapshot struct {
 	AuditEntries []*v1.AuditEntry `protobuf:"bytes,8,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
 	Results      []*Result        `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	// Absent while a replica may run version 0.1.0.
-	Inventory     *Inventory `protobuf:"bytes,30,opt,name=inventory,proto3" json:"inventory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inventory      *Inventory      `protobuf:"bytes,30,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	PendingRestore *PendingRestore `protobuf:"bytes,31,opt,name=pending_restore,json=pendingRestore,proto3" json:"pending_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +585,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +598,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetFormatVersion() uint32 {
@@ -554,6 +671,13 @@ func (x *Snapshot) GetInventory() *Inventory {
 	return nil
 }
 
+func (x *Snapshot) GetPendingRestore() *PendingRestore {
+	if x != nil {
+		return x.PendingRestore
+	}
+	return nil
+}
+
 // Backup is a backup file. It is enough to rebuild the cluster on an empty host.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +695,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +707,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +720,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Backup) GetFormatVersion() uint32 {
@@ -638,7 +762,7 @@ var File_vasterline_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xae\x05\n" +
+	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xfb\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\funix_time_ns\x18\x02 \x01(\x03R\n" +
@@ -654,12 +778,19 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x04join\x18\n" +
 	" \x01(\v2\x1a.vasterline.v1.JoinRequestH\x00R\x04join\x12L\n" +
 	"\x0eremove_replica\x18\v \x01(\v2#.vasterline.v1.RemoveReplicaRequestH\x00R\rremoveReplica\x12>\n" +
-	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryH\x00R\tinventory\x12&\n" +
+	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryH\x00R\tinventory\x12K\n" +
+	"\x0efinish_restore\x18\x1f \x01(\v2\".vasterline.state.v1.FinishRestoreH\x00R\rfinishRestore\x12&\n" +
 	"\x0freplica_node_id\x18\f \x01(\x04R\rreplicaNodeIdB\t\n" +
 	"\arequest\"c\n" +
 	"\tInventory\x12#\n" +
 	"\rrules_version\x18\x01 \x01(\rR\frulesVersion\x121\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1b.vasterline.v1.NodeSoftwareR\x05nodes\"L\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1b.vasterline.v1.NodeSoftwareR\x05nodes\"N\n" +
+	"\x0ePendingRestore\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
+	"\flast_node_id\x18\x02 \x01(\x04R\n" +
+	"lastNodeId\"9\n" +
+	"\rFinishRestore\x12(\n" +
+	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xb2\x02\n" +
@@ -672,7 +803,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\tviolation\x18\x04 \x01(\v2\x18.vasterline.v1.ViolationR\tviolation\x126\n" +
 	"\asummary\x18\x05 \x01(\v2\x1c.vasterline.v1.ApplyResponseR\asummary\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x128\n" +
-	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\"\xcb\x03\n" +
+	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\"\x99\x04\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -685,7 +816,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x06tokens\x18\a \x03(\v2\x14.vasterline.v1.TokenR\x06tokens\x12>\n" +
 	"\raudit_entries\x18\b \x03(\v2\x19.vasterline.v1.AuditEntryR\fauditEntries\x125\n" +
 	"\aresults\x18\t \x03(\v2\x1b.vasterline.state.v1.ResultR\aresults\x12<\n" +
-	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\"\xbd\x02\n" +
+	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\x12L\n" +
+	"\x0fpending_restore\x18\x1f \x01(\v2#.vasterline.state.v1.PendingRestoreR\x0ependingRestore\"\xbd\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12$\n" +
@@ -708,49 +840,53 @@ func file_vasterline_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_vasterline_state_v1_state_proto_rawDescData
 }
 
-var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: vasterline.state.v1.Command
 	(*Inventory)(nil),               // 1: vasterline.state.v1.Inventory
-	(*TokenId)(nil),                 // 2: vasterline.state.v1.TokenId
-	(*Result)(nil),                  // 3: vasterline.state.v1.Result
-	(*Snapshot)(nil),                // 4: vasterline.state.v1.Snapshot
-	(*Backup)(nil),                  // 5: vasterline.state.v1.Backup
-	nil,                             // 6: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	(*v1.ApplyRequest)(nil),         // 7: vasterline.v1.ApplyRequest
-	(*v1.CreateTokensRequest)(nil),  // 8: vasterline.v1.CreateTokensRequest
-	(*v1.DeleteTokenRequest)(nil),   // 9: vasterline.v1.DeleteTokenRequest
-	(*v1.JoinRequest)(nil),          // 10: vasterline.v1.JoinRequest
-	(*v1.RemoveReplicaRequest)(nil), // 11: vasterline.v1.RemoveReplicaRequest
-	(*v1.NodeSoftware)(nil),         // 12: vasterline.v1.NodeSoftware
-	(*v1.Violation)(nil),            // 13: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 14: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 15: vasterline.v1.Object
-	(*v1.Token)(nil),                // 16: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 17: vasterline.v1.AuditEntry
+	(*PendingRestore)(nil),          // 2: vasterline.state.v1.PendingRestore
+	(*FinishRestore)(nil),           // 3: vasterline.state.v1.FinishRestore
+	(*TokenId)(nil),                 // 4: vasterline.state.v1.TokenId
+	(*Result)(nil),                  // 5: vasterline.state.v1.Result
+	(*Snapshot)(nil),                // 6: vasterline.state.v1.Snapshot
+	(*Backup)(nil),                  // 7: vasterline.state.v1.Backup
+	nil,                             // 8: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	(*v1.ApplyRequest)(nil),         // 9: vasterline.v1.ApplyRequest
+	(*v1.CreateTokensRequest)(nil),  // 10: vasterline.v1.CreateTokensRequest
+	(*v1.DeleteTokenRequest)(nil),   // 11: vasterline.v1.DeleteTokenRequest
+	(*v1.JoinRequest)(nil),          // 12: vasterline.v1.JoinRequest
+	(*v1.RemoveReplicaRequest)(nil), // 13: vasterline.v1.RemoveReplicaRequest
+	(*v1.NodeSoftware)(nil),         // 14: vasterline.v1.NodeSoftware
+	(*v1.Violation)(nil),            // 15: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 16: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 17: vasterline.v1.Object
+	(*v1.Token)(nil),                // 18: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 19: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
-	2,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
-	7,  // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
-	8,  // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
-	9,  // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
-	10, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
-	11, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
+	4,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
+	9,  // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
+	10, // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
+	11, // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
+	12, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
+	13, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
 	1,  // 6: vasterline.state.v1.Command.inventory:type_name -> vasterline.state.v1.Inventory
-	12, // 7: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
-	13, // 8: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	14, // 9: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	15, // 10: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	16, // 11: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	17, // 12: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	3,  // 13: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	1,  // 14: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
-	6,  // 15: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
+	14, // 8: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
+	15, // 9: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	16, // 10: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	17, // 11: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	18, // 12: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	19, // 13: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	5,  // 14: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 15: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	2,  // 16: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
+	8,  // 17: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
@@ -765,6 +901,7 @@ func file_vasterline_state_v1_state_proto_init() {
 		(*Command_Join)(nil),
 		(*Command_RemoveReplica)(nil),
 		(*Command_Inventory)(nil),
+		(*Command_FinishRestore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -772,7 +909,7 @@ func file_vasterline_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_state_v1_state_proto_rawDesc), len(file_vasterline_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/ctxtime"
+)
+
+const (
+	// popConnectionTimeout is how long after the latest PoP has connected the others count as unreachable. The
+	// first to connect may be a revoked one, which holds no revision after its revocation.
+	popConnectionTimeout = 5 * time.Second
+	restorePollInterval  = 100 * time.Millisecond
+	fetchTimeout         = time.Minute
+)
+
+var errNoSignedRevision = errors.New("no reachable PoP holds a signed revision; start one, or restore again with --force")
+
+// areAllPoPsConnected reports whether every joined PoP has told this replica what it holds.
+func (r *Replica) areAllPoPsConnected() bool {
+	reports := r.publisher.ListSoftware()
+	return !slices.ContainsFunc(r.machine.State().ListPoPNodes(), func(node *vasterlinev1.NodeSoftware) bool { return reports[node.NodeId] == nil })
+}
+
+// finishRestore returns nil once the state may be published, or else the error of ctx.
+func (r *Replica) finishRestore(ctx context.Context) error {
+	errorLog := rate.Sometimes{Interval: time.Minute}
+	connectedCount, lastConnectionTime := 0, time.Now()
+	for ; ctx.Err() == nil && r.machine.State().IsRestorePending(); _ = ctxtime.Sleep(ctx, restorePollInterval) {
+		if count := len(r.publisher.ListSoftware()); count > connectedCount {
+			connectedCount, lastConnectionTime = count, time.Now()
+		}
+		if time.Since(lastConnectionTime) < popConnectionTimeout && !r.areAllPoPsConnected() {
+			continue
+		}
+		if err := r.adoptRevocations(ctx); err != nil {
+			errorLog.Do(func() { r.options.Logger.Warn("the restored configuration is not published yet", "error", err) })
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Replica) adoptRevocations(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	held, err := r.publisher.FetchNewestConfig(ctx)
+	state := r.machine.State()
+	switch {
+	case err != nil || !state.IsRestorePending():
+		return err
+	case held == nil:
+		return errNoSignedRevision
+	case held.Generation >= state.Generation():
+		// An earlier restore has used this generation. The fence makes the next restore exceed it.
+		return r.store.CheckWitness(ctx, store.Witness{Generation: uint8(held.Generation), Revision: max(held.Revision, state.Revision()+1)})
+	}
+	request := &statev1.FinishRestore{RevokedNodeIds: state.ListRevokedNodes(held)}
+	r.options.Logger.Info("adopting the revocations that PoPs hold", "generation", held.Generation, "revision", held.Revision, "revoked_count", len(request.RevokedNodeIds))
+	return r.proposeCommand(ctx, &statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
+}
