@@ -42,11 +42,36 @@ Fourteen guards were then removed one at a time. Thirteen removals failed a test
 last (the term in each entry). The eight default random seeds caught only four of them, so the named tests are
 not redundant.
 
+## When the marker is rolled back too
+
+With A reverted whole and B down, A and C served without the write, and the PoPs' check came only after they had subscribed to
+a leader that was already answering. When B returned, Raft's own shortcut (an append below the commit index is acknowledged
+unread) hid the conflict, and B's reads timed out.
+
+| Option | Result |
+| --- | --- |
+| Other default directories | No path is on another volume by default, and a VM snapshot takes both. Moving the credentials would also move the documented `admin.yaml`. |
+| Bind the marker to the kernel's boot ID | Detects a reverted VM, but also every reboot: after a power failure, one dead replica would stop the cluster |
+| Bind it to its inode and creation time | Chosen; it covers restores of files. A copy is not treated as lost, since moving every replica's files would then stop the cluster for good. It only has to hear from the other voters. |
+| Delay requests until the PoPs have reported | A replica that never restarted would still answer. Votes are delayed instead. |
+| Compare logs by term and index | Fails if C was the leader: A forgets the term in which it elected B, and A and C elect in that term again. Each term therefore has the hash of its first entry. |
+| A hash chain over all entries | Snapshots of 0.1.0 have none, so replicas would start it at different indexes |
+| B relabels its log so that it wins the election | Invents a term that another leader may get |
+| B proposes its lost entries again | They may be compacted, and a half-finished replay is a state that never existed |
+| B proposes its whole state, on condition that no write followed the fork | Chosen: one ordinary entry |
+| Merge conflicting histories | Two writes share a revision number and may share IDs. Service stops and both logs are kept. |
+
+Twelve cases (which replica led, 0 or 2 further erased elections, 1 or 10 lost writes) recover in 0.95 to 1.95 s of virtual time, with
+and without a PoP. Two faults showed in their first runs. The leader's periodic frames are its heartbeats, so holding those back also
+withheld the notice that B needed, and the repair never finished. And a write that checked the PoPs' witnesses on arrival then
+waited for the election, during which the witness came, and was applied; the check is now where the write is sent to the leader.
+48 seeds of `TestRandomFaults` reported no divergence falsely.
+
 ## Open
 
-- If both directories are rolled back and no reachable peer saw anything newer, the replica is
-  indistinguishable from an intact one. Only a PoP detects that, and only until new writes pass its revision.
-- A PoP's claim is not signed by the cluster, so a compromised PoP can fence the controller. Forwarding continues.
+- If a volume snapshot is reverted and no reachable replica or PoP saw the write, reads are stale until B returns.
+- If the erased terms had elections but no write, A and C then accept writes, and B wins the next election, nothing conflicts
+  but the cluster stops as if it did. Discarding B's log there could leave no intact majority. This is reasoned, not tested.
 - In the lab, a replica restarted with an empty disk served again after 2.3 to 2.6 s, and one with an old disk
   after 1.8 s. The empty one knows no addresses and waits for its peers to redial. Keeping the membership in the
   marker would let it dial first.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,7 @@ func groupSoftware(nodes []*vasterlinev1.NodeSoftware) (groups []*vasterlinev1.S
 		}
 		groups[index].Names = append(groups[index].Names, node.Name)
 	}
+	slices.SortStableFunc(groups, func(a, b *vasterlinev1.SoftwareGroup) int { return strings.Compare(b.Kind, a.Kind) }) // Replicas first.
 	return groups
 }
 

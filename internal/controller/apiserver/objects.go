@@ -30,6 +30,9 @@ func (s *server) Apply(ctx context.Context, request *connect.Request[vasterlinev
 	if err != nil {
 		return nil, err
 	}
+	if err := state.CheckReplicaFeatures(command); err != nil {
+		return nil, err
+	}
 	preview, err := state.Preview(addCaller(ctx, command))
 	return connect.NewResponse(preview), err
 }

@@ -1,0 +1,31 @@
+# A restore must not undo a revocation
+
+## Problem
+
+A backup holds the identities and tokens of its day. 0.1.0 published it at once under a higher generation, so every PoP accepted
+keys again that had been revoked since, until the operator repeated each revocation from memory.
+
+## Tokens
+
+Nothing outside the replicas knows which tokens were deleted, so a restore drops all of them. It also drops the stored results of
+requests: a repeated join is answered from its result without a token, and for a replica that answer includes the CA key.
+
+## Keys
+
+| Option | Result |
+| --- | --- |
+| Adopt the PoPs' whole configuration | Loses nothing, but a restore could no longer undo a bad change |
+| Keep a list of revoked keys in the configuration | Grows without bound, and the identities already imply it |
+| Revoke each node ID of the backup that a newer signed revision lacks | Chosen. It covers revocation, replacement and deletion, because node IDs are never reused. |
+| Trust the first PoP that answers | A revoked PoP is valid in the backup, and its last signed revision precedes its own revocation |
+| Wait for every PoP | One dead PoP would block the restore |
+| Wait for all, or until none has connected for 5 s | Chosen |
+
+With no signed revision the cluster waits indefinitely, since an isolated replica cannot tell "no PoP is left" from a firewall.
+`--force` says which it is. PoPs that last followed 0.1.0 hold no signed revision, so they need it too.
+
+Identity fields are found by their type, so that those of PoP members and further edges cannot be missed.
+
+## Open
+
+If only outdated PoPs are reachable, their newest revision is all that is adopted. Deny rules added after the backup are lost like any other change.
