@@ -108,3 +108,21 @@ func TestMemberWithFewerPortsGetsNoTraffic(t *testing.T) {
 	assert.Zero(t, rates[0])
 	assert.NotZero(t, rates[1])
 }
+
+// The two members have lost the LAN. Each reaches its own subset of five other PoPs.
+func TestLeasesOfPartitionedMembersNeverExceedTheWhole(t *testing.T) {
+	for reached := range 1 << 10 {
+		first, second, total := wire.MemberSet(reached%32), wire.MemberSet(reached/32), 0.0
+		for index, own := range []wire.MemberSet{first, second} {
+			lease := Lease{Joined: 0b11, Known: 1 << index, HasQuorum: own.Len() >= 3}
+			if first&second != 0 {
+				lease.Running = 0b11
+			}
+			total += lease.GetFraction()
+		}
+		assert.LessOrEqual(t, total, 1+expiredFraction)
+		if max(first.Len(), second.Len()) >= 3 {
+			assert.GreaterOrEqual(t, total, 1.0)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -44,6 +45,9 @@ type Aggregate struct {
 	flowCounts  map[wire.TenantID]int
 	meanFlowBps float64
 	demand      Demand
+	// These are the arguments of SetSiblingLoads.
+	siblingLoads     []*controlv1.RouteLoad
+	withheldFraction float64
 }
 
 // Demand is the traffic offered to an aggregate, before any limit.
@@ -65,8 +69,12 @@ type routeState struct {
 	bucket       Bucket
 	index        atomic.Int32
 	prepaidBytes atomic.Int32
-	// These are guarded by Aggregate.mutex.
-	limitBps, loadBps float64
+	hash         uint32
+	// These are guarded by Aggregate.mutex. loadBps includes siblingBps, the sum of siblingLoads.
+	limitBps, loadBps, siblingBps float64
+	siblingLoads                  []*controlv1.RouteLoad
+	// siblingFraction is the part of the limit that falls to the flows of other members.
+	siblingFraction float64
 
 	workers [wire.MaxWorkers]struct {
 		_           [60]byte
@@ -91,22 +99,28 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 		if oldIndex := slices.IndexFunc(previous.planned, func(old route.Route) bool { return old.Segments == added.Segments }); oldIndex >= 0 {
 			state = previous.states[oldIndex]
 		} else {
-			state = &routeState{}
+			state = &routeState{hash: hashRoute(added.Segments)}
 		}
 		a.routes.states[index], state.limitBps = state, max(float64(added.LimitBps), 1)
 		state.index.Store(int32(index))
 		state.prepaidBytes.Store(int32(min(state.limitBps/8*prepaidDuration.Seconds(), 1<<20)))
-		state.bucket.SetRate(a.routes.getEnforcedRate(state))
+		a.routes.updateBucket(state)
 	}
 	if len(planned) > 1 {
+		a.predictSiblingLoads()
 		a.moveExcess()
 	}
 	return a.routes
 }
 
+func (r *Routes) updateBucket(state *routeState) {
+	state.bucket.SetRate(r.getEnforcedRate(state) * (1 - state.siblingFraction))
+}
+
+// getEnforcedRate returns the rate for all members together.
 func (r *Routes) getEnforcedRate(state *routeState) float64 {
 	if r.isBulk {
-		return state.limitBps
+		return state.limitBps * (1 - r.aggregate.withheldFraction)
 	}
 	return state.limitBps * latencyTolerance
 }
@@ -258,6 +272,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	})
 	a.meanFlowBps = a.demand.RateBps / float64(max(a.demand.FlowCount, 1))
 	if a.routes != nil {
+		a.assignSiblingLoads()
 		a.moveExcess()
 		a.divideRoutes()
 	}

@@ -1,6 +1,7 @@
 package qos
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// shareMargin lets a flow that is within its share vary its rate.
 	shareMargin = 1.1
+	// startFraction of a route that other members have filled lets a first flow start, until it is measured.
+	startFraction = 0.05
 	// floodFactor times its share is a rate at which low delay is of no use to a flow.
 	floodFactor = 2
 	// minShareBps is five full-size packets a second, so that a few lost ones are no outage. All
@@ -37,8 +40,16 @@ func (a *Aggregate) divideRoutes() {
 			contended[state][f.tenant] = append(contended[state][f.tenant], f)
 		}
 	}
-	for state, tenants := range contended {
-		divideRoute(a.routes.getEnforcedRate(state), tenants)
+	for _, state := range a.routes.states {
+		rateBps := a.routes.getEnforcedRate(state)
+		state.siblingFraction = min(state.siblingBps/rateBps, 1-startFraction)
+		if tenants := contended[state]; tenants != nil {
+			own := slices.Concat(slices.Collect(maps.Values(tenants))...)
+			others := state.addSiblingFlows(tenants)
+			divideRoute(rateBps, tenants)
+			state.siblingFraction = sumShares(others) / (sumShares(own) + sumShares(others))
+		}
+		a.routes.updateBucket(state)
 	}
 }
 
@@ -92,7 +103,8 @@ func divideTenantShare(shareBps float64, flows []*flow) {
 }
 
 func (f *flow) setShare(levelBps float64) {
-	f.share.SetRate(min(f.rateBps*shareMargin, levelBps))
+	f.shareBps = min(f.rateBps*shareMargin, levelBps)
+	f.share.SetRate(f.shareBps)
 	f.isConforming.Store(f.rateBps <= levelBps)
 	f.isFlooding.Store(f.rateBps > floodFactor*levelBps)
 }

@@ -46,9 +46,9 @@ type flow struct {
 	isConforming, isFlooding atomic.Bool
 
 	// These are guarded by Aggregate.mutex.
-	rateBps       float64
-	isMeasured    bool
-	measuredBytes uint64
+	rateBps, shareBps float64
+	isMeasured        bool
+	measuredBytes     uint64
 	// measuredAt is the time of the last packet in measuredBytes, and interval the time since the
 	// one of the previous measurement.
 	measuredAt, interval time.Duration

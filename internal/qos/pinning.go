@@ -48,7 +48,7 @@ func (r *Routes) selectRoute(rateBps float64, excluded *routeState) (best *route
 func (a *Aggregate) moveExcess() {
 	r := a.routes
 	for _, state := range r.states {
-		state.loadBps = 0
+		state.loadBps = state.siblingBps
 	}
 	for _, f := range a.flows {
 		f.route.Load().loadBps += f.rateBps

@@ -45,7 +45,7 @@ type ConfigStatus struct {
 	Digest uint32
 }
 
-const backboneStatusSize = 14
+const backboneStatusSize = 16
 
 // BackboneStatus is the value of a RecordStatus between PoPs.
 type BackboneStatus struct {
@@ -53,7 +53,9 @@ type BackboneStatus struct {
 	// IsCatchingUp means that the sender carries transit traffic, but handles no site packet.
 	IsCatchingUp bool
 	Config       ConfigStatus
-	Reachable    PoPSet
+	// ReachedMembers holds the members of the recipient's PoP that the sender reaches.
+	ReachedMembers MemberSet
+	Reachable      PoPSet
 }
 
 // Append appends the encoded status to buffer.
@@ -63,7 +65,8 @@ func (s BackboneStatus) Append(buffer []byte) []byte {
 		flags = 1
 	}
 	buffer = binary.BigEndian.AppendUint64(append(s.append(buffer), flags, s.Config.Version.Generation), s.Config.Version.Revision)
-	return append(binary.BigEndian.AppendUint32(buffer, s.Config.Digest), s.Reachable...)
+	buffer = binary.BigEndian.AppendUint32(buffer, s.Config.Digest)
+	return append(binary.BigEndian.AppendUint16(buffer, uint16(s.ReachedMembers)), s.Reachable...)
 }
 
 // ParseBackboneStatus decodes the value of a RecordStatus between PoPs. The result aliases value.
@@ -73,7 +76,7 @@ func ParseBackboneStatus(value []byte) (BackboneStatus, bool) {
 	}
 	member, value := parseMemberStatus(value), value[memberStatusSize:]
 	config := ConfigStatus{ConfigVersion{value[1], binary.BigEndian.Uint64(value[2:])}, binary.BigEndian.Uint32(value[10:])}
-	return BackboneStatus{member, value[0]&1 != 0, config, value[backboneStatusSize:]}, true
+	return BackboneStatus{member, value[0]&1 != 0, config, MemberSet(binary.BigEndian.Uint16(value[14:])), value[backboneStatusSize:]}, true
 }
 
 // HashRoute hashes a prefix in canonical form. AccessStatus.RoutesDigest is the sum over a tenant's

@@ -87,7 +87,19 @@ const (
 	MessageMemberNotice MessageType = iota + 80
 	MessageRouterList
 	MessageRouterPacket
+	MessageLoadsPart
 )
+
+// LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
+type LoadsPart struct {
+	Sender, Recipient MemberIndex
+	Index, Count      uint16
+	// IsReflected is set by another PoP that passes the part on, because the LAN has failed.
+	IsReflected bool
+}
+
+// Type implements Message.
+func (LoadsPart) Type() MessageType { return MessageLoadsPart }
 
 // MemberNotice tells an ingress which members of an egress PoP the sender would choose.
 type MemberNotice struct {

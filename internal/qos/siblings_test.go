@@ -1,0 +1,55 @@
+package qos
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+type memberFlow struct {
+	member int
+	tenant wire.TenantID
+}
+
+// runMembers offers 12 Mbit/s of bulk per flow to two members, and returns the Mbit/s of each flow in the last second.
+func runMembers(routeCount int, withheldFraction float64, flows ...memberFlow) []float64 {
+	var planned []route.Route
+	for index := range routeCount {
+		planned = append(planned, route.Route{Segments: wire.NewSegmentList(1, wire.PoPID(3+index), 2), LimitBps: 10e6})
+	}
+	var members [2]Aggregate
+	var workers [2]Worker
+	admittedMbps := make([]float64, len(flows))
+	for millisecond := range 5000 {
+		now := time.Hour + time.Duration(millisecond)*time.Millisecond
+		if millisecond%125 == 0 {
+			index := millisecond / 125 % 2
+			members[index].SetSiblingLoads(members[1-index].ListLoads(), withheldFraction)
+			members[index].Update(now)
+		}
+		for index, f := range flows {
+			packet := Packet{Tenant: f.tenant, FlowLabel: uint32(index), WireBytes: 1500}
+			if !members[f.member].SetRoutes(planned, true).AdmitPacket(now, &workers[f.member], packet).IsExcess && millisecond >= 4000 {
+				admittedMbps[index] += 8e-6 * float64(packet.WireBytes)
+			}
+		}
+	}
+	return admittedMbps
+}
+
+func TestMembersShareARouteByTenant(t *testing.T) {
+	assert.InDeltaSlice(t, []float64{2.5, 2.5, 5}, runMembers(1, 0, memberFlow{0, 1}, memberFlow{1, 1}, memberFlow{1, 2}), 0.3)
+}
+
+func TestOneMemberGetsAllThatTheLeaseAllows(t *testing.T) {
+	assert.InDeltaSlice(t, []float64{10}, runMembers(1, 0, memberFlow{1, 1}), 0.1)
+	assert.InDeltaSlice(t, []float64{5}, runMembers(1, 0.5, memberFlow{1, 1}), 0.1)
+}
+
+func TestFlowsOfDifferentMembersTakeDifferentRoutes(t *testing.T) {
+	assert.InDeltaSlice(t, []float64{10, 10}, runMembers(2, 0, memberFlow{0, 1}, memberFlow{1, 1}), 0.1)
+}
