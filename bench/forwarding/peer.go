@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/redundancy"
@@ -133,7 +134,7 @@ func (p *peer) answerProbe(request wire.RouteHeader, message []byte) {
 	}
 	stamp := wire.Stamp{Segments: wire.NewSegmentList(request.Segment(1).PoP(), testedPoP), Kind: wire.PayloadReply, Service: wire.ServiceExpedited}
 	header := stamp.Encode(p.shard.packetBuffer[:])
-	value := wire.AppendMessage(header, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, Reachability: wire.Reachable})
+	value := wire.AppendMessage(header, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
 	value = value[:len(value)+wire.TagSize]
 	header.SetPayloadID(keys.NewPayloadID(p.Lane(true)))
 	keys.SealPayload(header, value[len(header):], new(session.Scratch))

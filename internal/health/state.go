@@ -47,12 +47,16 @@ const (
 	Unmeasured Reason = iota
 	// Overtaken has lost datagrams while later ones arrived on another path.
 	Overtaken
-	// TimedOut has left probes unanswered.
-	TimedOut
-	// ReportedDown is down according to another node's notice.
+	// ReportedDown is down according to the node at its far end, or to the controller.
 	ReportedDown
+	// TimedOut has left probes unanswered, and may still work one way.
+	TimedOut
 	// PortDown depends on a port that is down.
 	PortDown
+	// LinkDown crosses a link that its sender no longer lists as working.
+	LinkDown
+	// Unresponsive has stopped answering, but may only have stalled.
+	Unresponsive
 	// Unconfirmed is related to a failure, and has not answered a probe since.
 	Unconfirmed
 	// PacketLoss loses 2% or more.
@@ -84,6 +88,8 @@ var reasons = [...]struct {
 	TimedOut:     {Down, "timed_out"},
 	ReportedDown: {Down, "reported_down"},
 	PortDown:     {Suspect, "port_down"},
+	LinkDown:     {Suspect, "link_down"},
+	Unresponsive: {Suspect, "unresponsive"},
 	Unconfirmed:  {Suspect, "unconfirmed"},
 	PacketLoss:   {Lossy, "packet_loss"},
 	SmallMTU:     {MTULimited, "small_mtu"},

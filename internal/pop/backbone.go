@@ -23,24 +23,11 @@ type backboneStatus struct {
 	peakCount  int
 }
 
-func convertQuality(quality link.Quality) failover.State {
-	switch quality {
-	case link.Down, link.Suspect:
-		return failover.Failed
-	case link.Lossy:
-		return failover.Impaired
-	case link.Recovering:
-		return failover.Recovering
-	}
-	return failover.Working
-}
-
 // refreshNeighbor passes the state of the link to changed on to all that depends on it.
 func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.backboneMutex.Lock()
-	wasReachable, wasIsolated := changed.isReachable, n.isIsolated()
-	selection := changed.getLink().peer.Selection()
-	changed.link = failover.Neighbor{State: convertQuality(selection.Quality()), RoundTrip: link.Never, IsSilent: selection.IsSilent()}
+	wasReachable := changed.isReachable
+	changed.link = failover.Neighbor{Grade: changed.getGrade(), RoundTrip: link.Never}
 	changed.isReachable = false
 	measurements, _ := changed.getLink().peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	var pathStates pathStates
@@ -55,7 +42,7 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 		n.reporter.signalChange()
 	}
 	n.tracker.SetNeighbor(n.mesh.Now(), changed.id, changed.link)
-	if !wasIsolated && n.isIsolated() {
+	if isIsolated := n.hasLostNearest(); !n.isIsolated.Swap(isIsolated) && isIsolated {
 		for other := range n.snapshot.Load().allNeighbors {
 			other.getLink().peer.CheckPaths()
 		}
@@ -70,9 +57,9 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	}
 }
 
-// isIsolated reports whether the nearest PoPs are silent or down, the first sign of losing the backbone.
-func (n *Node) isIsolated() bool {
-	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.State != failover.Failed && !peer.link.IsSilent })
+// hasLostNearest reports whether the nearest PoPs are unresponsive or down, the first sign of losing the backbone.
+func (n *Node) hasLostNearest() bool {
+	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.IsWorking() })
 }
 
 func (n *Node) refreshBackbone() {
@@ -84,6 +71,7 @@ func (n *Node) refreshBackbone() {
 	if nearest := reachable[:min(heartbeatPeerCount, len(reachable))]; !slices.Equal(nearest, n.heartbeats.nearest) {
 		n.heartbeats.nearest = nearest
 		n.selectHeartbeatPeers()
+		n.isIsolated.Store(n.hasLostNearest())
 	}
 
 	now, status := n.mesh.Now(), &backboneStatus{}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/session"
@@ -57,12 +57,7 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	}
 	sourceID, siteID := wire.SiteID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
 	site := w.node.sites.find(siteID)
-	if reachability := w.getSiteReachability(site); reachability != wire.Reachable &&
-		w.replies.allow(w.Now(), replyKey{replySiteNotice, header.Ingress().Pack(), uint32(siteID)}) {
-		w.notifyIngress(header, wire.SiteNotice{Site: siteID, Reachability: reachability})
-	} else if site.isSilent() {
-		w.reportSilence(header, wire.Silence{Site: siteID})
-	}
+	w.reportLink(header, wire.Notice{Site: siteID, Reason: w.getSiteReason(site)})
 	if reason := w.checkDelivery(sourceID, siteID, header.FlowLabel()); reason != drop.None {
 		return reason
 	}
@@ -99,19 +94,6 @@ func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, pac
 	return w.sendSitePacket(site, treatment, packet)
 }
 
-// getReachability grades the access link for ingress PoPs. s may be nil.
-func (s *attachedSite) getReachability() wire.Reachability {
-	switch s.getQuality() {
-	case link.Down, link.Suspect:
-		return wire.Unreachable
-	case link.Lossy:
-		return wire.Impaired
-	case link.Recovering:
-		return wire.Recovering
-	}
-	return wire.Reachable
-}
-
 // recordIngress does nothing if s is nil.
 func (s *attachedSite) recordIngress(id wire.PoPID) {
 	if s != nil && !s.hasIngress(id) {
@@ -138,7 +120,7 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 		}
 		for _, segments := range w.listControlRoutes(ingress.id) {
 			for index := range ingress.members.GetView().Eligible.All {
-				w.sendReply(segments, index, wire.SiteNotice{Site: site.id, Reachability: wire.Unreachable})
+				w.sendReply(segments, index, wire.Notice{Site: site.id, Reason: health.ReportedDown})
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 		return drop.SecondCopy
 	}
 	// A drain may be complete before the edge's next probe would tell it to leave.
-	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.replies.allow(w.Now(), replyKey{kind: replyStatus, recipient: uint32(source.id)}) {
+	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.isNoticeDue(noticeStatus, uint32(source.id), 0) {
 		w.sendAccessStatus(source)
 	}
 	packet, reason := w.classifyPacket(source, record.Data)
@@ -80,7 +80,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	}
 	w.counters[stageIngress].add(len(packet.Data))
 	if egress.aggregate == nil {
-		return w.sendCopies(egress, nil, packet)
+		return w.sendCopies(egress, localRoute, packet)
 	}
 	return w.admitPacket(egress, packet)
 }
@@ -107,7 +107,7 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 }
 
 func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippacket.ICMPError) {
-	if !w.replies.allow(w.Now(), replyKey{kind: replyICMP, recipient: uint32(source.id)}) {
+	if !w.isNoticeDue(noticeICMP, uint32(source.id), 0) {
 		return
 	}
 	var ok bool

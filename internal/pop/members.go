@@ -221,7 +221,7 @@ func selectNextLink(next *neighbor, header wire.RouteHeader) *memberLink {
 func (w *worker) reportEgressMember(header wire.RouteHeader, next *neighbor) {
 	egress, eligible := header.Egress(), next.members.GetView().Eligible
 	if egress.PoP == next.id && !eligible.Contains(egress.Index) && header.Kind() == wire.PayloadPacket &&
-		w.replies.allow(w.Now(), replyKey{replyMembers, header.Ingress().Pack(), uint32(next.id)}) {
+		w.isNoticeDue(noticeMembers, header.Ingress().Pack(), uint32(next.id)) {
 		w.notifyIngress(header, wire.MemberNotice{PoP: next.id, Eligible: eligible})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -15,15 +16,9 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.answerProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.ProbeReply](encoded); ok {
 		tracker.HandleProbeReply(now, sender, reply)
-	} else if notice, _, ok := wire.ParseMessage[wire.HopDown](encoded); ok {
-		tracker.HandleHopDown(now, sender, notice.Next)
-	} else if notice, _, ok := wire.ParseMessage[wire.SiteNotice](encoded); ok {
-		if w.config.policy.Site(notice.Site) != nil {
-			tracker.HandleSiteNotice(now, sender, notice)
-		}
-	} else if notice, _, ok := wire.ParseMessage[wire.Silence](encoded); ok {
+	} else if notice, _, ok := wire.ParseMessage[wire.Notice](encoded); ok {
 		if notice.Site == 0 || w.config.policy.Site(notice.Site) != nil {
-			tracker.HandleSilence(now, sender, notice)
+			tracker.HandleNotice(now, sender, notice)
 		}
 	} else if probe, _, ok := wire.ParseMessage[wire.TraceProbe](encoded); ok {
 		w.answerTraceProbe(header, probe)
@@ -38,9 +33,9 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 }
 
 func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
-	reply := wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, Reachability: wire.Reachable}
+	reply := wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault}
 	if probe.Site != 0 {
-		reply.Reachability = w.getSiteReachability(w.node.sites.find(probe.Site))
+		reply.SiteReason = w.getSiteReason(w.node.sites.find(probe.Site))
 	}
 	if probe.Retry {
 		w.notifyIngress(header, reply)
@@ -87,37 +82,52 @@ func (w *worker) listControlRoutes(pop wire.PoPID) []wire.SegmentList {
 	if table == nil || class == nil {
 		return nil
 	}
-	w.controlRoutes = w.node.tracker.AppendControlRoutes(w.controlRoutes[:0], table, pop, class.ID)
+	w.controlRoutes = w.node.tracker.AppendControlRoutes(w.Now(), w.controlRoutes[:0], table, pop, class.ID)
 	return w.controlRoutes
 }
 
 func (w *worker) sendDueProbes() {
-	w.probeRequests = w.node.tracker.Poll(w.Now(), w.probeRequests[:0])
+	w.probeRequests = w.node.tracker.Poll(w.Now(), w.probeRequests[:0], func(egress wire.PoPID) bool {
+		return w.admitMessage(egress, scheduler.Repair)
+	})
 	for _, request := range w.probeRequests {
 		lists := []wire.SegmentList{request.Segments}
 		if request.Segments.Len() == 0 {
 			lists = w.listControlRoutes(request.Egress)
 		}
 		for _, segments := range lists {
-			w.sendRequest(segments, wire.ServiceExpedited, request.Probe)
+			w.sendProbe(segments, wire.ServiceExpedited, request.Probe)
 		}
 	}
 }
 
-// sendRequest asks the member that gets the packets of the probe's site.
-func (w *worker) sendRequest(segments wire.SegmentList, service wire.Service, probe wire.Probe) {
+// sendProbe asks the member that gets the packets of the probe's site. The probe must be admitted, or
+// share the datagram of a packet.
+func (w *worker) sendProbe(segments wire.SegmentList, service wire.Service, probe wire.Probe) {
 	if egress := w.config.findNeighbor(segments.Egress()); egress != nil {
-		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: service, EgressMember: egress.selectLink(uint32(probe.Site), 0).index}, probe)
+		w.sealMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: service, EgressMember: egress.selectLink(uint32(probe.Site), 0).index}, probe)
 	}
 }
 
 // sendReply sends message to one member of the last PoP of segments.
 func (w *worker) sendReply(segments wire.SegmentList, recipient wire.MemberIndex, message wire.Message) {
-	w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited, EgressMember: recipient}, message)
+	w.sendMessage(scheduler.Repair, &wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited, EgressMember: recipient}, message)
 }
 
-// sendMessage seals message, followed by data, for the last PoP of stamp.
-func (w *worker) sendMessage(stamp *wire.Stamp, message wire.Message, data ...byte) {
+// admitMessage asks the node's scheduler for one datagram to pop.
+func (w *worker) admitMessage(pop wire.PoPID, priority scheduler.Priority) bool {
+	recipient := w.config.findNeighbor(pop)
+	return recipient != nil && w.AdmitControl(recipient.getLink().peer, priority)
+}
+
+// sendMessage sends message, followed by data, to the last PoP of stamp if the scheduler admits it.
+func (w *worker) sendMessage(priority scheduler.Priority, stamp *wire.Stamp, message wire.Message, data ...byte) {
+	if w.admitMessage(stamp.Segments.Egress(), priority) {
+		w.sealMessage(stamp, message, data...)
+	}
+}
+
+func (w *worker) sealMessage(stamp *wire.Stamp, message wire.Message, data ...byte) {
 	recipient := w.config.findLink(wire.MemberID{PoP: stamp.Segments.Egress(), Index: stamp.EgressMember})
 	if recipient == nil {
 		return

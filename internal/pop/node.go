@@ -72,6 +72,8 @@ type Node struct {
 	backboneMutex sync.Mutex
 	backbone      atomic.Pointer[backboneStatus]
 	heartbeats    heartbeats
+	// isIsolated is the last result of hasLostNearest.
+	isIsolated atomic.Bool
 
 	// siblings has no link to the node itself.
 	siblings neighbor

@@ -1,55 +1,141 @@
 package pop
 
 import (
+	"slices"
+
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// A peer that stops acknowledging has failed or is only late, and it takes most of a second to tell.
-// Meanwhile an expedited packet is hedged: it keeps its route, and a second copy avoids the peer. So a
-// failure costs a call only the time to notice the silence, and a stall moves nothing (journal/hedging.md).
-
-// isSilent reports whether the site's edge has stopped acknowledging. s may be nil.
-func (s *attachedSite) isSilent() bool {
-	return s != nil && s.hasEdge() && s.getPeer().Selection().IsSilent()
+// copyRoute is the way of one copy of a packet to the destination site. Its Grade covers the access
+// link too, and it has no Segments or Target if the egress is this PoP.
+type copyRoute struct {
+	failover.Candidate
+	egress egressChoice
 }
 
-// reportSilence asks the ingress of header to hedge, if header is that of an expedited packet.
-func (w *worker) reportSilence(header wire.RouteHeader, notice wire.Silence) {
-	key := replyKey{replySilence, header.Ingress().Pack()<<16 | uint32(notice.Next), uint32(notice.Site)}
-	if header.Kind() == wire.PayloadPacket && header.Service() == wire.ServiceExpedited && w.replies.allow(w.Now(), key) {
-		w.notifyIngress(header, notice)
+func (e egressChoice) extendRoute(candidate failover.Candidate) copyRoute {
+	candidate.Grade = candidate.Join(e.site)
+	return copyRoute{candidate, e}
+}
+
+// localRoute is the route of a packet whose ingress is also its egress.
+var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.NewGrade(health.NoFault)}}}
+
+// sendCopies sends packet on chosen, and replicates it as its class and the health of chosen require.
+//
+// A route in doubt has failed or has only stalled, and it takes most of a second to tell. Meanwhile an
+// expedited packet is hedged: it keeps its route, and a second copy takes a better one (journal/hedging.md).
+func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
+	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
+	hasSecond := packet.class.Copies > 1 && second.Target != nil
+	if hasSecond && packet.Tag.IsDivergent { // Another machine sends the other copy.
+		first, hasSecond = egress.extendRoute(chosen.Copies[packet.copyNumber]), false
 	}
+	if packet.avoidedPoP != 0 {
+		return w.sendProbedCopy(w.selectHedge(&first, chosen, packet), 1, packet)
+	}
+	if !first.IsWorking() {
+		hedge := first
+		if packet.class.Service == wire.ServiceExpedited {
+			hedge = w.selectHedge(&first, chosen, packet)
+		}
+		if hedge.Reason() > first.Reason() {
+			second, hasSecond = hedge, true
+			w.tagCopies(packet, egress, hedge.egress)
+			w.CountHedgedPacket()
+		}
+		if !hedge.IsWorking() {
+			w.searchDetours(egress, packet)
+		}
+	}
+	if !hasSecond {
+		return w.sendProbedCopy(first, packet.copyNumber, packet)
+	}
+	w.tagCopies(packet, egress, second.egress)
+	return max(w.sendProbedCopy(first, packet.copyNumber, packet), w.sendProbedCopy(second, 1, packet)) // drop.None is the greatest.
 }
 
-// isRouteSilent reports whether packet would cross a silent link on candidate, or after it.
-func (w *worker) isRouteSilent(candidate *failover.Candidate, packet *classifiedPacket) bool {
-	return candidate.Target.IsSilent(w.Now()) || w.node.tracker.IsSiteSilent(w.Now(), candidate.Segments.Egress(), packet.destination.ID)
+// tagCopies must run for each further copy of packet before any copy leaves.
+func (w *worker) tagCopies(packet *classifiedPacket, first, further egressChoice) {
+	w.TagPacket(&packet.Packet)
+	packet.Tag.IsDivergent = packet.Tag.IsDivergent || first.aggregate != further.aggregate ||
+		first.aggregate != nil && first.aggregate.egress.members.GetView().Eligible.Len() > 1
 }
 
-// selectHedgeEgress returns the destination site's PoP that has the route with the least risk.
-func (w *worker) selectHedgeEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
-	site, bestRisk := packet.destination.ID, failover.SilentLink
+// sendProbedCopy adds the route's probe to the datagram if one is due.
+func (w *worker) sendProbedCopy(route copyRoute, copyNumber uint8, packet *classifiedPacket) drop.Reason {
+	reason := w.sendCopy(route.egress, route.Segments, copyNumber, packet)
+	if reason == drop.None && route.Target != nil {
+		if probe, isDue := w.node.tracker.RecordUse(w.Now(), route.Target); isDue {
+			w.sendProbe(route.Segments, packet.class.Service, probe)
+		}
+	}
+	return reason
+}
+
+// selectHedge returns the best route to any PoP of the destination site, which is first unless
+// another one is better.
+func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *classifiedPacket) copyRoute {
+	rankRoute := func(route *copyRoute) health.Reason {
+		if route.Target != nil && route.Target.ContainsPoP(packet.avoidedPoP) {
+			return min(route.Reason(), health.Unresponsive)
+		}
+		return route.Reason()
+	}
+	best := *first
 	for _, id := range packet.destination.PoPs {
-		egress, isRefuted, _ := w.evaluateEgress(packet, id, 0)
-		risk := failover.SilentLink
-		switch {
-		case isRefuted:
-		case id == w.node.id && !w.node.sites.find(site).isSilent():
-			risk = failover.NoRisk
-		case id != w.node.id && !w.node.tracker.IsSiteSilent(w.Now(), id, site):
-			_, risk = w.node.tracker.SelectHedge(w.Now(), egress.routes, &egress.routes.Routes[0], packet.avoidedPoP)
+		egress, ok := w.evaluateEgress(packet, id)
+		if !ok {
+			continue
 		}
-		if risk < bestRisk {
-			best, bestRisk = egress, risk
+		routes := localRoute
+		if egress.aggregate == first.egress.aggregate {
+			egress.routes, routes = first.egress.routes, chosen // They must be of one epoch.
+		} else if egress.aggregate != nil {
+			routes = &egress.routes.Routes[0]
 		}
-		if risk == failover.NoRisk {
-			break
+		for _, candidate := range [...]failover.Candidate{routes.Copies[0], routes.Copies[1], routes.Alternative} {
+			if route := egress.extendRoute(candidate); rankRoute(&route) > rankRoute(&best) {
+				best = route
+			}
 		}
 	}
-	return best, bestRisk < failover.SilentLink
+	return best
+}
+
+// searchDetours takes one step in the search for a route to the destination site, if one is needed. An
+// expedited packet is copied to the detours, which saves its call the round trip of their probes.
+func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
+	for _, id := range packet.destination.PoPs {
+		egress, ok := w.evaluateEgress(packet, id)
+		if !ok || egress.routes == nil || !egress.routes.NeedsDetour || egress.site.Fault == health.ReportedDown {
+			continue
+		}
+		round, isNew := w.node.tracker.SearchDetours(w.Now(), egress.routes)
+		priority := scheduler.Measurement // Many calls to one PoP must not starve the search for another.
+		if isNew {
+			priority = scheduler.Detection
+		}
+		hasCopies := packet.class.Service == wire.ServiceExpedited
+		for _, detour := range round {
+			if detour.Egress == 0 || !isNew && !hasCopies || !w.admitMessage(id, priority) {
+				break
+			}
+			if isNew {
+				w.sendProbe(detour.Segments, wire.ServiceExpedited, detour.Probe)
+			}
+			if hasCopies {
+				w.tagCopies(packet, first, egress)
+				w.sendCopy(egress, detour.Segments, 1, packet)
+			}
+		}
+		return
+	}
 }
 
 // markSecondCopy notes that the edge has sent the first copy of packet to another machine.
@@ -62,60 +148,22 @@ func (w *worker) markSecondCopy(source *attachedSite, packet *classifiedPacket, 
 	}
 }
 
-// correctTreatment sends a hint if the edge has not given packet the expected treatment. The standby
-// PoP of a hedged packet leaves that to the active one.
-func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket, received, expected wire.Treatment) {
-	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 && w.replies.allow(w.Now(), replyKey{replyFlowHint, uint32(source.id), packet.flowLabel}) {
-		w.sendSiteMessage(source.getPeer(), wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: expected}, nil)
-	}
-}
-
+// selectStandbyTreatment involves the source site's other PoP if that may reach a destination which this
+// one does not. That needs a split in the backbone between the two, or this PoP would have a route
+// through the other.
 func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, class *policy.Class) wire.Treatment {
-	if w.shouldDivert(source, egress, class) {
-		return wire.TreatmentDiverted
+	if egress.isWorking() || !source.hasEdge() || !w.node.isReadyAt(w.Now()) {
+		return 0
 	}
-	return 0
-}
-
-// sendCopies replicates packet as its class and the health of chosen require. chosen is nil if the egress is this PoP.
-func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
-	var copies [2]failover.Candidate
-	isSilent := w.node.sites.find(packet.destination.ID).isSilent()
-	if chosen != nil {
-		copies, isSilent = chosen.Copies, w.isRouteSilent(&chosen.Copies[0], packet)
-	}
-	first, hasSecond := copies[0], packet.class.Copies > 1 && copies[1].Target != nil
+	isSplit := slices.ContainsFunc(w.config.policy.Site(source.id).PoPs, func(id wire.PoPID) bool {
+		other := w.config.findNeighbor(id)
+		return other != nil && (w.node.isIsolated.Load() || !other.getGrade().IsWorking()) && !w.selectRoutes(other, class).routes.IsWorking
+	})
 	switch {
-	case packet.avoidedPoP != 0 || isSilent && packet.class.Service == wire.ServiceExpedited:
-		if hedge, ok := w.selectHedgeEgress(packet); ok {
-			var segments wire.SegmentList
-			if hedge.routes != nil {
-				segments, _ = w.node.tracker.SelectHedge(w.Now(), hedge.routes, &hedge.routes.Routes[0], packet.avoidedPoP)
-			}
-			w.TagPacket(&packet.Packet)
-			packet.Tag.IsDivergent = packet.Tag.IsDivergent || hedge.aggregate != egress.aggregate
-			if reason := w.sendCopy(hedge, segments, 1, packet); packet.avoidedPoP != 0 {
-				return reason
-			}
-			w.CountHedgedPacket()
-		}
-	case hasSecond && packet.Tag.IsDivergent:
-		first = copies[packet.copyNumber]
-	case hasSecond:
-		w.TagPacket(&packet.Packet)
-		packet.Tag.IsDivergent = egress.aggregate.egress.members.GetView().Eligible.Len() > 1
-		return max(w.sendProbedCopy(egress, first, 0, packet), w.sendProbedCopy(egress, copies[1], 1, packet)) // drop.None is the greatest.
+	case !isSplit:
+		return 0
+	case egress.rank > health.Unconfirmed:
+		return wire.TreatmentHedged
 	}
-	return w.sendProbedCopy(egress, first, packet.copyNumber, packet)
-}
-
-// sendProbedCopy adds the route's probe to the datagram if one is due.
-func (w *worker) sendProbedCopy(egress egressChoice, candidate failover.Candidate, copyNumber uint8, packet *classifiedPacket) drop.Reason {
-	reason := w.sendCopy(egress, candidate.Segments, copyNumber, packet)
-	if reason == drop.None && candidate.Target != nil {
-		if probe, isDue := w.node.tracker.RecordUse(w.Now(), candidate.Target, packet.class.Service); isDue {
-			w.sendRequest(candidate.Segments, packet.class.Service, probe)
-		}
-	}
-	return reason
+	return wire.TreatmentDiverted
 }

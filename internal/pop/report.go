@@ -8,6 +8,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/capacity"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -135,7 +136,7 @@ func (r *reporter) measurePacketRate(now time.Duration, packetCount uint64) uint
 func (n *Node) listConnectedSites() []uint32 {
 	var ids []uint32
 	for site := range n.sites.all {
-		if site.getReachability() != wire.Unreachable {
+		if site.getGrade().Fault != health.ReportedDown {
 			ids = append(ids, uint32(site.id))
 		}
 	}

@@ -119,7 +119,7 @@ func (w *worker) sendRouterPacket(site *attachedSite, packet []byte) drop.Reason
 	if first, second, ok := ippacket.SplitIPv4(packet, wireguard.MTU); ok {
 		return min(site.tunnel.SendPacket(first), site.tunnel.SendPacket(second)) // drop.None is the greatest.
 	}
-	if w.replies.allow(w.Now(), replyKey{kind: replyICMP, subject: uint32(site.id)}) {
+	if w.isNoticeDue(noticeICMP, 0, uint32(site.id)) {
 		if reply, ok := ippacket.AppendICMPError(nil, packet, ippacket.TooBig(wireguard.MTU)); ok {
 			routerSite{site, w}.HandlePacket(reply)
 		}

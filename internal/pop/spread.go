@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/pop/spread"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -36,12 +38,12 @@ func (w *worker) pollConfigGate() time.Duration {
 	return w.node.exchange.PollGate(w.Now())
 }
 
-// getSiteReachability sends ingress PoPs to the site's other PoP while this one is catching up.
-func (w *worker) getSiteReachability(site *attachedSite) wire.Reachability {
+// getSiteReason sends ingress PoPs to the site's other PoP while this one is catching up.
+func (w *worker) getSiteReason(site *attachedSite) health.Reason {
 	if w.node.isCatchingUp(w.Now()) {
-		return wire.Unreachable
+		return health.ReportedDown
 	}
-	return site.getReachability()
+	return site.getGrade().Reason()
 }
 
 // peerCatchUp holds the time until which another PoP is taken to be catching up. It expires, because
@@ -118,7 +120,7 @@ func (w *worker) sendConfigMessage(recipient *memberLink, fallback wire.SegmentL
 		routes = routes[:1]
 	}
 	for _, segments := range routes {
-		w.sendMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard, EgressMember: recipient.index}, message, data...)
+		w.sendMessage(scheduler.Transfer, &wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard, EgressMember: recipient.index}, message, data...)
 	}
 }
 

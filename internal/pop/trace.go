@@ -7,6 +7,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
@@ -96,11 +97,11 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 
 func (w *worker) getIngressRole(site *attachedSite, self *popEntry) controlv1.TraceResult_IngressRole {
 	switch {
-	case site.getReachability() == wire.Unreachable:
+	case site.getGrade().Fault == health.ReportedDown:
 		return controlv1.TraceResult_DISCONNECTED
 	case w.Now()-time.Duration(site.lastPacketAt.Load()) < time.Second+activityResolution:
 		return controlv1.TraceResult_ACTIVE
-	case site.getReachability() == wire.Impaired || self.endpoint.Drained || !w.node.isReadyAt(w.Now()):
+	case site.getGrade().Fault == health.PacketLoss || self.endpoint.Drained || !w.node.isReadyAt(w.Now()):
 		return controlv1.TraceResult_AVOIDED
 	}
 	return controlv1.TraceResult_IDLE

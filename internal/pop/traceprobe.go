@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (w *worker) runTraceProbe(ctx context.Context, probe *traceProbe) {
 	sendProbe := func() {
 		message := probe.message
 		message.SendTime = wire.NewTimestamp(w.node.mesh.Now())
-		w.sendMessage(&probe.stamp, message)
+		w.sendMessage(scheduler.Transfer, &probe.stamp, message)
 	}
 	for index := range time.Duration(traceProbeCount) {
 		time.AfterFunc(index*traceProbeInterval, func() { w.submitTask(sendProbe) })

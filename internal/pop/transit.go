@@ -2,7 +2,6 @@ package pop
 
 import (
 	"vasterline.dev/vasterline/internal/drop"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -32,16 +31,11 @@ func (w *worker) validateSegments(sender *neighbor, header wire.RouteHeader) boo
 func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reason {
 	nextID := header.Segment(header.Index() + 1).PoP()
 	next := w.config.findNeighbor(nextID)
-	if next == nil || next.getLink().peer.Selection().Quality() <= link.Suspect {
-		if allowsReply(header) && w.replies.allow(w.Now(), replyKey{replyHopDown, header.Ingress().Pack(), uint32(nextID)}) {
-			w.notifyIngress(header, wire.HopDown{Next: nextID})
-		}
-		if next == nil {
-			return drop.UnknownPoP
-		}
-		// The packet is sent all the same, in case the alarm is false.
-	} else if next.getLink().peer.Selection().IsSilent() {
-		w.reportSilence(header, wire.Silence{Next: nextID})
+	if grade := next.getGrade(); !grade.IsWorking() { // The packet is sent all the same, in case the alarm is false.
+		w.reportLink(header, wire.Notice{Next: nextID, Reason: grade.Reason()})
+	}
+	if next == nil {
+		return drop.UnknownPoP
 	}
 	w.reportEgressMember(header, next)
 	header.AdvanceIndex()
@@ -64,8 +58,11 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 // unless another one is in a better state.
 func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	selection, provider := next.peer.Selection(), header.Segment(header.Index()).Provider()
+	switch {
+	case provider == wire.AnyProvider: // Probes have confirmed the route on the best provider.
+		provider = selection.SelectProvider(provider, 0)
 	// A flap costs a class with two copies no packet, but a substitute may be the other copy's provider.
-	if !selection.IsHeldDown(provider) || w.countCopies(header) == 1 {
+	case !selection.IsHeldDown(provider) || w.countCopies(header) == 1:
 		provider = selection.SelectProvider(provider, header.Copy())
 	}
 	return mesh.Hop{

@@ -13,6 +13,7 @@ import (
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/qos"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -52,7 +53,7 @@ type worker struct {
 	// config is the snapshot that the current record is processed with.
 	config    *snapshot
 	counters  [stageCount]trafficCounter
-	replies   replyLimiter
+	notices   scheduler.Notices
 	decisions policy.Cache
 
 	flows          qos.Worker
@@ -108,6 +109,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 	if site, ok := peer.Owner.(*attachedSite); ok {
 		site.rankUplinks()
+		w.node.tracker.AdvanceGeneration()
 		if site.getQuality() == link.Down {
 			w.announceSiteFailure(site)
 		}

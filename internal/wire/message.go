@@ -1,6 +1,10 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"vasterline.dev/vasterline/internal/health"
+)
 
 // MessageType is the first byte of a message.
 type MessageType uint8
@@ -9,14 +13,12 @@ type MessageType uint8
 const (
 	MessageProbe MessageType = iota + 1
 	MessageProbeReply
-	MessageHopDown
-	MessageSiteNotice
+	MessageNotice
 	MessageFlowHint
 	MessageAssignmentRequest
 	MessageAssignmentChunk
 	MessageTraceProbe
 	MessageTraceReply
-	MessageSilence
 )
 
 // Message is a fixed-size structure, encoded big-endian in field order after its type. Messages
@@ -52,19 +54,6 @@ func ParseMessage[M Message](encoded []byte) (message M, rest []byte, ok bool) {
 	return message, encoded[1+size:], err == nil
 }
 
-// Reachability is an egress PoP's view of its link to a site.
-type Reachability uint8
-
-// Reachability values.
-const (
-	Unreachable Reachability = iota
-	// Impaired means that every path to the site loses packets.
-	Impaired
-	Reachable
-	// Recovering works, and is in hold-down.
-	Recovering
-)
-
 // Probe tests the route that it travels and, unless Site is 0, the egress PoP's link to a site.
 type Probe struct {
 	ID       uint32
@@ -76,27 +65,17 @@ type Probe struct {
 
 // ProbeReply echoes a Probe.
 type ProbeReply struct {
-	ID           uint32
-	SendTime     Timestamp
-	Reachability Reachability
+	ID       uint32
+	SendTime Timestamp
+	// SiteReason is health.NoFault if the Probe names no site.
+	SiteReason health.Reason
 }
 
-// HopDown tells an ingress PoP that the sender has no working path to Next.
-type HopDown struct {
-	Next PoPID
-}
-
-// SiteNotice tells an ingress PoP that the sender's link to a site is down or impaired.
-type SiteNotice struct {
-	Site         SiteID
-	Reachability Reachability
-}
-
-// Silence tells an ingress PoP that the sender's peer has stopped acknowledging, but is not known to
-// be down. The peer is Site or, if that is 0, the PoP Next.
-type Silence struct {
-	Next PoPID
-	Site SiteID
+// Notice tells an ingress PoP what is wrong with the sender's link to Site or, if that is 0, to the PoP Next.
+type Notice struct {
+	Next   PoPID
+	Site   SiteID
+	Reason health.Reason
 }
 
 // FlowHint tells an edge the treatment that the policy gives a flow.
@@ -123,13 +102,7 @@ func (Probe) Type() MessageType { return MessageProbe }
 func (ProbeReply) Type() MessageType { return MessageProbeReply }
 
 // Type implements Message.
-func (HopDown) Type() MessageType { return MessageHopDown }
-
-// Type implements Message.
-func (SiteNotice) Type() MessageType { return MessageSiteNotice }
-
-// Type implements Message.
-func (Silence) Type() MessageType { return MessageSilence }
+func (Notice) Type() MessageType { return MessageNotice }
 
 // Type implements Message.
 func (FlowHint) Type() MessageType { return MessageFlowHint }

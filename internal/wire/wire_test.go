@@ -120,8 +120,7 @@ func FuzzParseValues(f *testing.F) {
 		}
 		checkMessageRoundTrip[Probe](t, value)
 		checkMessageRoundTrip[ProbeReply](t, value)
-		checkMessageRoundTrip[HopDown](t, value)
-		checkMessageRoundTrip[SiteNotice](t, value)
+		checkMessageRoundTrip[Notice](t, value)
 		checkMessageRoundTrip[FlowHint](t, value)
 		checkMessageRoundTrip[AssignmentRequest](t, value)
 		checkMessageRoundTrip[AssignmentChunk](t, value)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -21,6 +22,9 @@ var (
 	primary = wire.NewSegmentList(ingress, primaryTransit, egress)
 	backup  = wire.NewSegmentList(ingress, backupTransit, egress)
 	direct  = wire.NewSegmentList(ingress, egress)
+
+	healthyNeighbor = Neighbor{Grade: NewGrade(health.NoFault)}
+	failedNeighbor  = Neighbor{Grade: NewGrade(health.TimedOut)}
 )
 
 type fixture struct {
@@ -35,38 +39,50 @@ func newFixture() *fixture {
 		Entries: []route.Entry{{Egress: egress, Class: class, Routes: []route.Route{{Segments: primary}}, Backups: []wire.SegmentList{backup}}},
 	}}
 	for _, pop := range []wire.PoPID{primaryTransit, backupTransit, egress} {
-		f.SetNeighbor(f.now, pop, Neighbor{State: Working})
+		f.SetNeighbor(f.now, pop, healthyNeighbor)
 	}
 	return f
 }
 
 func (f *fixture) selectCopies() [2]Candidate {
-	return f.Select(f.now, f.table, egress, class).Routes[0].Copies
+	return f.Select(f.now, f.table, egress, wire.ServiceStandard, class).Routes[0].Copies
+}
+
+func (f *fixture) selectCallRoutes() *Choice {
+	return f.Select(f.now, f.table, egress, wire.ServiceExpedited, class)
+}
+
+func (f *fixture) reportHop(reason health.Reason, from, to wire.PoPID) {
+	f.HandleNotice(f.now, from, wire.Notice{Next: to, Reason: reason})
+}
+
+func (f *fixture) pollProbes() []ProbeRequest {
+	return f.Poll(f.now, nil, func(wire.PoPID) bool { return true })
 }
 
 func (f *fixture) answerProbe(probe wire.Probe) {
-	f.HandleProbeReply(f.now, egress, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, Reachability: wire.Reachable})
+	f.HandleProbeReply(f.now, egress, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
 }
 
 // answerProbesAfter advances the clock by delay and answers every probe that is then due.
 func (f *fixture) answerProbesAfter(delay time.Duration) {
 	f.now += delay
-	for _, request := range f.Poll(f.now, nil) {
+	for _, request := range f.pollProbes() {
 		f.answerProbe(request.Probe)
 	}
 }
 
 func TestNoticeSelectsTheBackupUntilTheHoldDownEnds(t *testing.T) {
 	f := newFixture()
-	choice := f.Select(f.now, f.table, egress, class)
+	choice := f.Select(f.now, f.table, egress, wire.ServiceStandard, class)
 	require.Equal(t, primary, choice.Routes[0].Copies[0].Segments)
 	require.True(t, f.IsCurrent(f.now, choice, f.table))
 
-	f.HandleHopDown(f.now, ingress, primaryTransit)
+	f.reportHop(health.TimedOut, ingress, primaryTransit)
 	assert.False(t, f.IsCurrent(f.now, choice, f.table))
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 	f.answerProbesAfter(time.Second)
-	assert.Equal(t, Recovering, choice.Routes[0].Copies[0].Target.State())
+	assert.Equal(t, health.HeldDown, choice.Routes[0].Copies[0].Target.Grade().Reason())
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 	f.answerProbesAfter(holdDown)
 	assert.Equal(t, primary, f.selectCopies()[0].Segments)
@@ -76,22 +92,22 @@ func TestUnansweredProbesFailARouteAndAnOldReplyDoesNotRestoreIt(t *testing.T) {
 	f := newFixture()
 	target := f.selectCopies()[0].Target
 	f.now += sparseProbeDelay
-	firstProbe, isDue := f.RecordUse(f.now, target, wire.ServiceExpedited)
+	firstProbe, isDue := f.RecordUse(f.now, target)
 	require.True(t, isDue)
 
 	for probeCount, deadline := 1, f.now+time.Minute; probeCount <= maxUnansweredProbes && f.now < deadline; f.now += 10 * time.Millisecond {
 		require.Equal(t, primary, f.selectCopies()[0].Segments, "after %d probes", probeCount)
-		probeCount += len(f.Poll(f.now, nil))
+		probeCount += len(f.pollProbes())
 	}
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 	f.answerProbe(firstProbe)
-	assert.Equal(t, Failed, target.State())
+	assert.Equal(t, health.TimedOut, target.Grade().Reason())
 }
 
 func TestTwoCopiesDoNotShareTheBackup(t *testing.T) {
 	f := newFixture()
 	f.table.Entries[0].Routes[0].SecondCopy = wire.NewSegmentList(ingress, primaryTransit, backupTransit, egress)
-	f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Failed})
+	f.SetNeighbor(f.now, primaryTransit, failedNeighbor)
 	copies := f.selectCopies()
 	assert.Equal(t, backup, copies[0].Segments)
 	assert.Equal(t, direct, copies[1].Segments)
@@ -99,24 +115,24 @@ func TestTwoCopiesDoNotShareTheBackup(t *testing.T) {
 
 func TestClassWithoutAnEntryUsesTheNextClassOrTheDirectRoute(t *testing.T) {
 	f := newFixture()
-	assert.Equal(t, class, f.Select(f.now, f.table, egress, class+1, class).Class)
-	assert.Equal(t, direct, f.Select(f.now, f.table, egress, class+1).Routes[0].Copies[0].Segments)
+	assert.Equal(t, class, f.Select(f.now, f.table, egress, wire.ServiceStandard, class+1, class).Class)
+	assert.Equal(t, direct, f.Select(f.now, f.table, egress, wire.ServiceStandard, class+1).Routes[0].Copies[0].Segments)
 }
 
 func TestSiteNoticeAffectsOneEgressUntilAProbeIsAnswered(t *testing.T) {
 	f := newFixture()
-	f.HandleSiteNotice(f.now, egress, wire.SiteNotice{Site: site, Reachability: wire.Impaired})
-	assert.Equal(t, Impaired, f.GetSiteState(f.now, egress, site, 0))
-	assert.Equal(t, Working, f.GetSiteState(f.now, backupTransit, site, 0))
+	f.HandleNotice(f.now, egress, wire.Notice{Site: site, Reason: health.PacketLoss})
+	assert.Equal(t, health.PacketLoss, f.GradeSite(f.now, egress, site, 0).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, backupTransit, site, 0).Reason())
 	f.answerProbesAfter(time.Second)
 	f.answerProbesAfter(holdDown)
-	assert.Equal(t, Working, f.GetSiteState(f.now, egress, site, 0))
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, 0).Reason())
 }
 
 func TestEpochRestoresARouteThatWasNoLongerProbed(t *testing.T) {
 	f := newFixture()
 	f.selectCopies()
-	f.HandleHopDown(f.now, primaryTransit, egress)
+	f.reportHop(health.TimedOut, primaryTransit, egress)
 	for _, expected := range []wire.SegmentList{backup, primary} {
 		f.now += 2 * probeRetention
 		assert.Equal(t, expected, f.selectCopies()[0].Segments)
@@ -124,45 +140,14 @@ func TestEpochRestoresARouteThatWasNoLongerProbed(t *testing.T) {
 	}
 }
 
-func TestEachRouteToAnUndrainedPoPNeedsItsOwnProbe(t *testing.T) {
-	f := newFixture()
-	transitTarget := f.selectCopies()[0].Target
-	f.HandleUndrain(f.now, egress)
-	f.selectCopies()
-	requests := f.Poll(f.now, nil)
-	for _, answered := range []wire.SegmentList{direct, primary} {
-		assert.Equal(t, Unconfirmed, transitTarget.State())
-		for _, request := range requests {
-			if request.Segments == answered {
-				f.answerProbe(request.Probe)
-			}
-		}
-		f.HandleUndrain(f.now, egress)
-		assert.Equal(t, answered, f.selectCopies()[0].Segments)
-	}
-}
-
-func TestOneReplyRefutesTheSuspicionOfAPoP(t *testing.T) {
-	f := newFixture()
-	f.selectCopies()
-	f.Select(f.now, f.table, primaryTransit, class)
-	f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Failed})
-	f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Working})
-	require.Equal(t, backup, f.selectCopies()[0].Segments)
-	for _, request := range f.Poll(f.now, nil) {
-		f.HandleProbeReply(f.now, primaryTransit, wire.ProbeReply{ID: request.Probe.ID, SendTime: request.Probe.SendTime, Reachability: wire.Reachable})
-	}
-	assert.Equal(t, primary, f.selectCopies()[0].Segments)
-}
-
 func TestRouteOverAFailedLinkIsProbedLess(t *testing.T) {
 	countProbes := func(reachable wire.PoPSet) (probeCount int) {
 		f := newFixture()
 		f.selectCopies()
-		f.HandleHopDown(f.now, primaryTransit, egress)
+		f.reportHop(health.TimedOut, primaryTransit, egress)
 		f.SetReachable(primaryTransit, reachable)
 		for end := f.now + 3*time.Second; f.now < end; f.now += retryInterval {
-			probeCount += len(f.Poll(f.now, nil))
+			probeCount += len(f.pollProbes())
 		}
 		return probeCount
 	}
@@ -170,23 +155,14 @@ func TestRouteOverAFailedLinkIsProbedLess(t *testing.T) {
 	assert.Equal(t, 2, countProbes(wire.PoPSet{}))
 }
 
-func TestSuspicionSparesOnlyRoutesWithCalls(t *testing.T) {
-	for service, expected := range map[wire.Service]wire.SegmentList{wire.ServiceExpedited: primary, wire.ServiceBulk: backup} {
-		f := newFixture()
-		f.RecordUse(f.now, f.selectCopies()[0].Target, service)
-		f.suspectPoP(f.now, primaryTransit)
-		assert.Equal(t, expected, f.selectCopies()[0].Segments)
-	}
-}
-
 func TestPollsAreSpacedByTheNumberOfPendingTargets(t *testing.T) {
 	const siteCount = 1000
 	f := newFixture()
 	for id := range wire.SiteID(siteCount) {
-		f.GetSiteState(f.now, egress, id+1, f.now)
+		f.GradeSite(f.now, egress, id+1, f.now)
 	}
-	require.NotEmpty(t, f.Poll(f.now, nil))
-	f.GetSiteState(f.now, egress, siteCount+1, f.now)
+	require.NotEmpty(t, f.pollProbes())
+	f.GradeSite(f.now, egress, siteCount+1, f.now)
 	assert.Equal(t, f.now+siteCount*pollIntervalPerTarget, f.NextPollTime())
 }
 
@@ -196,47 +172,110 @@ func TestRepeatedFailureOfALinkDoesNotDampItsRoutes(t *testing.T) {
 	target := f.selectCopies()[0].Target
 	for range 2 {
 		f.now += 2 * sparseProbeDelay
-		f.RecordUse(f.now, target, wire.ServiceExpedited)
-		f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Failed})
+		f.RecordUse(f.now, target)
+		f.SetNeighbor(f.now, primaryTransit, failedNeighbor)
 		for end := f.now + 10*time.Second; f.now < end; f.now += retryInterval {
 			f.selectCopies()
-			f.Poll(f.now, nil)
+			f.pollProbes()
 		}
-		require.Equal(t, Failed, target.State())
-		f.SetNeighbor(f.now, primaryTransit, Neighbor{State: Working})
+		require.Equal(t, health.TimedOut, target.Grade().Reason())
+		f.SetNeighbor(f.now, primaryTransit, healthyNeighbor)
 		f.answerProbesAfter(time.Second)
 		f.answerProbesAfter(holdDown)
-		assert.Equal(t, Working, target.State())
+		assert.Equal(t, health.NoFault, target.Grade().Reason())
 	}
-}
-
-func TestSilenceMovesNoRouteAndSelectsTheHedgeWithTheLeastRisk(t *testing.T) {
-	f := newFixture()
-	choice := f.Select(f.now, f.table, egress, class)
-	assertHedge := func(expected wire.SegmentList, expectedRisk Risk) {
-		t.Helper()
-		hedge, risk := f.SelectHedge(f.now, choice, &choice.Routes[0], 0)
-		assert.Equal(t, expected, hedge)
-		assert.Equal(t, expectedRisk, risk)
-		assert.Equal(t, expected != primary, choice.Routes[0].Copies[0].Target.IsSilent(f.now))
-		assert.True(t, f.IsCurrent(f.now, choice, f.table))
-	}
-	f.HandleSilence(f.now, primaryTransit, wire.Silence{Next: egress})
-	assertHedge(backup, SilentPoP)
-	f.SetNeighbor(f.now, backupTransit, Neighbor{State: Working, IsSilent: true})
-	assertHedge(direct, SilentPoP)
-	f.now += silenceDuration
-	assertHedge(primary, NoRisk)
 }
 
 func TestUnconfirmedDetourReplacesABackupOverAFailedLink(t *testing.T) {
 	const detourTransit = 5
 	f := newFixture()
 	f.table.TransitPoPs = []wire.PoPID{detourTransit}
-	f.SetNeighbor(f.now, detourTransit, Neighbor{State: Working})
+	f.SetNeighbor(f.now, detourTransit, healthyNeighbor)
 	f.SetReachable(detourTransit, wire.PoPSet{}.Add(egress))
 	f.SetReachable(primaryTransit, nil)
 	f.SetReachable(backupTransit, nil)
-	f.SetNeighbor(f.now, egress, Neighbor{State: Failed})
+	f.SetNeighbor(f.now, egress, failedNeighbor)
 	assert.Equal(t, wire.NewSegmentList(ingress, detourTransit, egress), f.selectCopies()[0].Segments)
+}
+
+func TestEachRouteToAnUndrainedPoPNeedsItsOwnProbe(t *testing.T) {
+	f := newFixture()
+	f.selectCallRoutes()
+	f.HandleUndrain(f.now, egress)
+	chosen, requests := f.selectCallRoutes().Routes[0], f.pollProbes()
+	for _, answered := range []Candidate{chosen.Alternative, chosen.Copies[0]} {
+		assert.Equal(t, health.Unconfirmed, answered.Target.Grade().Doubt)
+		for _, request := range requests {
+			if request.Segments == answered.Segments {
+				f.answerProbe(request.Probe)
+			}
+		}
+		f.HandleUndrain(f.now, egress)
+		assert.Equal(t, answered.Segments, f.selectCopies()[0].Segments)
+	}
+}
+
+func TestDoubtMovesAllButCallsUntilAProbeIsAnswered(t *testing.T) {
+	f := newFixture()
+	f.selectCopies()
+	generation := f.Generation()
+	f.reportHop(health.Unresponsive, ingress, primaryTransit)
+	assert.NotEqual(t, generation, f.Generation())
+	assert.Equal(t, backup, f.selectCopies()[0].Segments)
+	calls := f.selectCallRoutes()
+	assert.Equal(t, primary, calls.Routes[0].Copies[0].Segments)
+	assert.False(t, calls.Routes[0].Copies[0].IsWorking())
+	assert.Equal(t, backup, calls.Routes[0].Alternative.Segments)
+	assert.Equal(t, health.NoFault, calls.Rank)
+
+	f.answerProbesAfter(time.Second / 2)
+	assert.Equal(t, primary, f.selectCopies()[0].Segments)
+}
+
+func TestRefusedProbeIsNotUnanswered(t *testing.T) {
+	f := newFixture()
+	f.selectCopies()
+	f.reportHop(health.Unresponsive, ingress, primaryTransit)
+	for range 4 * maxUnansweredProbes {
+		f.now += retryInterval
+		require.Empty(t, f.Poll(f.now, nil, func(wire.PoPID) bool { return false }))
+		require.Equal(t, health.NoFault, f.selectCallRoutes().Routes[0].Copies[0].Fault)
+	}
+	f.now += retryInterval
+	assert.Len(t, f.pollProbes(), 1)
+}
+
+func TestCorrelatedAlarmsStartASearchThatEndsWithTheFirstReply(t *testing.T) {
+	const transitCount, workingTransit = 100, 57
+	f := newFixture()
+	for transit := wire.PoPID(10); transit < 10+transitCount; transit++ {
+		f.table.TransitPoPs = append(f.table.TransitPoPs, transit)
+		f.SetNeighbor(f.now, transit, healthyNeighbor)
+		f.SetReachable(transit, wire.PoPSet{}.Add(egress))
+	}
+	f.selectCallRoutes()
+	f.reportHop(health.Unresponsive, primaryTransit, egress)
+	require.False(t, f.selectCallRoutes().NeedsDetour, "after one alarm")
+	f.SetNeighbor(f.now, 10, Neighbor{Grade: NewGrade(health.NoFault), IsProbeOverdue: true})
+
+	working := wire.NewSegmentList(ingress, workingTransit, egress)
+	for roundCount := 0; f.selectCallRoutes().NeedsDetour; roundCount++ {
+		require.Less(t, roundCount, transitCount/DetoursPerRound)
+		f.now += roundInterval
+		round, isNew := f.SearchDetours(f.now, f.selectCallRoutes())
+		require.True(t, isNew)
+		for _, request := range round {
+			if request.Segments == working {
+				f.answerProbe(request.Probe)
+			}
+		}
+	}
+	assert.Equal(t, working, f.selectCallRoutes().Routes[0].Alternative.Segments)
+
+	// The controller does not know all failed paths yet, so its new route needs a reply too.
+	f.table.Epoch++
+	f.table.Entries[0].Routes[0].Segments = wire.NewSegmentList(ingress, 11, egress)
+	assert.Equal(t, working, f.selectCopies()[0].Segments)
+	f.answerProbesAfter(0)
+	assert.Equal(t, f.table.Entries[0].Routes[0].Segments, f.selectCopies()[0].Segments)
 }

@@ -1,9 +1,10 @@
 package failover
 
 import (
-	"sync/atomic"
+	"cmp"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -11,22 +12,16 @@ const (
 	// activeProbeInterval applies to a route that carries traffic. Its probe shares a datagram with
 	// a packet, and catches a blackhole that no hop reports.
 	activeProbeInterval = time.Second
-	retryInterval       = 200 * time.Millisecond
-	// maxUnansweredProbes in a row take a working target down.
-	maxUnansweredProbes = 4
-	initialRoundTrip    = 400 * time.Millisecond
-	replyMargin         = 100 * time.Millisecond
-	// When overload fails every route at once, their probes must not sustain it.
-	maxProbeRate, maxProbeBurst = 150, 600
+	// A route with packets over retryInterval apart is probed less, or replies would rival its traffic.
+	sparseProbeDelay = 4 * time.Second
+	retryInterval    = 200 * time.Millisecond
+	// A reply is overdue replyMargin after the round trip, which is initialRoundTrip until it is measured.
+	initialRoundTrip, replyMargin = 400 * time.Millisecond, 100 * time.Millisecond
+	// maxUnansweredProbes in a row take a target down. They outlast a stall that takes no link down.
+	maxUnansweredProbes = 5
 	// Poll visits every pending target under the mutex that all workers need. Its least interval per
 	// target is about ten times the cost of that.
 	pollIntervalPerTarget = 2 * time.Microsecond
-
-	// A target is probed for probeRetention after traffic last needed it.
-	probeRetention      = 5 * time.Second
-	targetRetention     = time.Minute
-	cleanupInterval     = 10 * time.Second
-	timestampResolution = 10 * time.Millisecond
 )
 
 // ProbeRequest is a probe to send along Segments or, if that is empty, on any route to Egress.
@@ -36,105 +31,52 @@ type ProbeRequest struct {
 	Egress   wire.PoPID
 }
 
-// target is a *RouteTarget or a *siteTarget. They are probed alike, and each has its own rules of
-// failure and recovery. The caller holds the Tracker's mutex.
-type target interface {
-	getProber() *prober
-	// poll runs the target's own timers, and reports whether a probe that is due should be sent.
-	poll(t *Tracker, now time.Duration) bool
-	handleReply(t *Tracker, now, sentAt time.Duration, reachability wire.Reachability)
-	handleTimeout(t *Tracker, now time.Duration)
-	removeFromIndex(t *Tracker)
+func (t *Target) getReplyTimeout() time.Duration {
+	return cmp.Or(t.roundTrip, initialRoundTrip) + replyMargin
 }
-
-// prober is the state that all targets have.
-type prober struct {
-	// Forwarding reads and writes these without the Tracker's mutex.
-	state       atomic.Uint32
-	silentUntil atomic.Int64
-	neededAt    atomic.Int64
-	nextProbeAt atomic.Int64
-	// loweredAt is when the state last fell. Replies to earlier probes say nothing.
-	loweredAt atomic.Int64
-
-	// request lacks the fields that differ between probes.
-	request         ProbeRequest
-	unansweredCount int
-	roundTrip       time.Duration
-}
-
-func (p *prober) getProber() *prober { return p }
-
-// State returns the target's current state.
-func (p *prober) State() State { return State(p.state.Load()) }
-
-// IsSilent reports whether a link of the target has stopped acknowledging.
-func (p *prober) IsSilent(now time.Duration) bool { return getAge(&p.silentUntil, now) < 0 }
 
 // buildRequest returns the next probe and schedules the one after it.
-func (p *prober) buildRequest(now time.Duration) ProbeRequest {
-	p.unansweredCount++
+func (t *Target) buildRequest(now time.Duration) ProbeRequest {
+	t.unansweredCount++
 	interval := retryInterval
-	if p.State() >= Recovering && (p.unansweredCount == 1 || p.unansweredCount == maxUnansweredProbes) {
-		interval = p.roundTrip + replyMargin
+	if t.Grade().Fault >= health.HeldDown && (t.unansweredCount == 1 || t.unansweredCount == maxUnansweredProbes) {
+		interval = t.getReplyTimeout()
 	}
-	p.nextProbeAt.Store(int64(now + interval))
-	request := p.request
-	request.Probe.SendTime, request.Probe.Retry = wire.NewTimestamp(now), p.unansweredCount > 1
+	t.nextProbeAt.Store(int64(now + interval))
+	request := t.request
+	request.Probe.SendTime, request.Probe.Retry = wire.NewTimestamp(now), t.unansweredCount > 1
 	return request
 }
 
-// refreshTime advances a timestamp at a coarse resolution, so that workers rarely share a write.
-func refreshTime(timestamp *atomic.Int64, now time.Duration) {
-	if getAge(timestamp, now) > timestampResolution {
-		timestamp.Store(int64(now))
-	}
+// startProbing probes the target now, and then until it is healthy.
+func (t *Tracker) startProbing(now time.Duration, probed *Target) {
+	probed.nextProbeAt.Store(int64(now))
+	t.addPending(probed)
 }
 
-func getAge(timestamp *atomic.Int64, now time.Duration) time.Duration {
-	return now - time.Duration(timestamp.Load())
-}
-
-func (t *Tracker) addTarget(now time.Duration, added target, request ProbeRequest) {
-	t.lastID++
-	request.Probe.ID = t.lastID
-	p := added.getProber()
-	p.request, p.roundTrip = request, initialRoundTrip
-	p.state.Store(uint32(Working))
-	p.neededAt.Store(int64(now))
-	p.nextProbeAt.Store(int64(now - time.Duration(t.lastID%16)*sparseProbeDelay/16)) // spreads the first probes
-	t.targets[t.lastID] = added
-}
-
-func (t *Tracker) removeTarget(removed target) {
-	delete(t.targets, removed.getProber().request.Probe.ID)
-	delete(t.pending, removed)
-	removed.removeFromIndex(t)
-}
-
-// lowerState makes lowered no better than state, and probes it at once if its state changes.
-func (t *Tracker) lowerState(now time.Duration, lowered target, state State) (hasChanged bool) {
-	p := lowered.getProber()
-	if p.State() <= state {
-		return false
-	}
-	p.loweredAt.Store(int64(now))
-	p.state.Store(uint32(state))
-	p.nextProbeAt.Store(int64(now))
-	t.addPending(lowered)
-	return true
-}
-
-func (t *Tracker) addPending(added target) {
+func (t *Tracker) addPending(added *Target) {
 	t.pending[added] = struct{}{}
-	t.nextPollAt.Store(min(t.nextPollAt.Load(), added.getProber().nextProbeAt.Load()))
+	t.nextPollAt.Store(min(t.nextPollAt.Load(), added.nextProbeAt.Load()))
 }
 
-// removeIfSettled ends the polls of a target that works and awaits no reply.
-func (t *Tracker) removeIfSettled(polled target) {
-	if p := polled.getProber(); p.State() == Working && p.unansweredCount == 0 {
-		delete(t.pending, polled)
+// RecordUse notes a packet on route, and returns the probe to send with it if one is due.
+func (t *Tracker) RecordUse(now time.Duration, route *Target) (wire.Probe, bool) {
+	var delay time.Duration
+	if getAge(&route.lastUsedAt, now) > retryInterval {
+		delay = sparseProbeDelay
 	}
+	refreshTime(&route.lastUsedAt, now)
+	if getAge(&route.nextProbeAt, now) < delay {
+		return wire.Probe{}, false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isPending := t.pending[route]; isPending {
+		return wire.Probe{}, false
+	}
+	probe := route.buildRequest(now).Probe
+	t.addPending(route)
+	return probe, true
 }
 
 // HandleProbeReply processes a reply from sender.
@@ -142,19 +84,32 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply w
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	probed, roundTrip := t.targets[reply.ID], wire.NewTimestamp(now).Sub(reply.SendTime)
-	if probed == nil || roundTrip < 0 {
+	if reply.ID&detourProbeFlag != 0 {
+		probed = t.getDetourTarget(now, reply.ID, sender)
+	}
+	sentAt := now - roundTrip
+	if probed == nil || roundTrip < 0 || probed.request.Egress != sender || int64(sentAt) < probed.loweredAt.Load() {
 		return
 	}
-	p, sentAt := probed.getProber(), now-roundTrip
-	if p.request.Egress != sender || int64(sentAt) < p.loweredAt.Load() {
-		return
+	probed.unansweredCount, probed.roundTrip = 0, min(roundTrip+1, activeProbeInterval)
+	if reply.SiteReason == health.NoFault {
+		probed.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
 	}
-	p.unansweredCount, p.roundTrip = 0, min(roundTrip, activeProbeInterval)
-	if reply.Reachability == wire.Reachable {
-		p.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
+	if probed.isSite() {
+		t.updateSite(now, probed, reply.SiteReason)
+	} else {
+		probed.health.RecordRecovery(now, sentAt, holdDown)
+		t.setGrade(probed, NewGrade(probed.health.GetReason(now)))
 	}
-	probed.handleReply(t, now, sentAt, reply.Reachability)
 	t.removeIfSettled(probed)
+}
+
+// removeIfSettled ends the polls of a target that is healthy and awaits no reply.
+func (t *Tracker) removeIfSettled(polled *Target) (isSettled bool) {
+	if isSettled = polled.Grade().Reason() == health.NoFault && polled.unansweredCount == 0; isSettled {
+		delete(t.pending, polled)
+	}
+	return isSettled
 }
 
 // NextPollTime returns when Poll has work to do.
@@ -162,8 +117,8 @@ func (t *Tracker) NextPollTime() time.Duration {
 	return time.Duration(max(t.nextPollAt.Load(), t.earliestPollAt.Load()))
 }
 
-// Poll runs the timers and appends the probes to send.
-func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeRequest {
+// Poll runs the timers and appends the probes that admitProbe allows. It is asked again for the others.
+func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe func(egress wire.PoPID) bool) []ProbeRequest {
 	if now < t.NextPollTime() {
 		return requests
 	}
@@ -173,36 +128,42 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest) []ProbeReques
 	t.removeUnusedTargets(now)
 	nextPollAt := now + retryInterval
 	for polled := range t.pending {
-		p, shouldProbe := polled.getProber(), polled.poll(t, now)
-		t.removeIfSettled(polled)
-		if !shouldProbe {
+		if !polled.isSite() { // Its hold-down may have ended.
+			t.setGrade(polled, Grade{polled.health.GetReason(now), polled.Grade().Doubt})
+		}
+		if t.removeIfSettled(polled) || !t.isWorthProbing(now, polled) {
 			continue
 		}
-		if getAge(&p.nextProbeAt, now) >= 0 {
-			if !t.probeBudget.AllowN(time.Time{}.Add(now), 1) {
-				continue
-			}
-			if p.unansweredCount >= maxUnansweredProbes && p.State() >= Recovering {
-				polled.handleTimeout(t, now)
-			}
-			requests = append(requests, p.buildRequest(now))
+		if getAge(&polled.nextProbeAt, now) >= 0 && admitProbe(polled.request.Egress) {
+			t.detectTimeout(now, polled)
+			requests = append(requests, polled.buildRequest(now))
 		}
-		nextPollAt = min(nextPollAt, time.Duration(p.nextProbeAt.Load()))
+		nextPollAt = min(nextPollAt, max(time.Duration(polled.nextProbeAt.Load()), now+timestampResolution))
 	}
 	t.nextPollAt.Store(int64(nextPollAt))
 	return requests
 }
 
-func (p *prober) isNeeded(now time.Duration) bool { return getAge(&p.neededAt, now) <= probeRetention }
+// isWorthProbing slows the probes of a route over a failed link, whose own probes show its return.
+func (t *Tracker) isWorthProbing(now time.Duration, polled *Target) bool {
+	return polled.isNeeded(now) &&
+		(polled.isSite() || getAge(&polled.nextProbeAt, now) >= activeProbeInterval || !t.hasFailedLink(polled))
+}
 
-func (t *Tracker) removeUnusedTargets(now time.Duration) {
-	if now < t.cleanupAt {
-		return
+// detectTimeout runs when the next probe of polled is due.
+func (t *Tracker) detectTimeout(now time.Duration, polled *Target) {
+	grade := polled.Grade()
+	if polled.unansweredCount > 0 && grade.Doubt == health.Unconfirmed { // The next route gets its turn.
+		t.setGrade(polled, Grade{grade.Fault, health.Unresponsive})
 	}
-	t.cleanupAt = now + cleanupInterval
-	for _, candidate := range t.targets {
-		if getAge(&candidate.getProber().neededAt, now) > targetRetention {
-			t.removeTarget(candidate)
+	switch {
+	case polled.unansweredCount < maxUnansweredProbes || grade.Fault < health.HeldDown:
+	case polled.isSite():
+		t.lowerGrade(now, polled, NewGrade(health.TimedOut))
+	default:
+		t.failRoute(now, polled, hop{})
+		if t.hasFailedLink(polled) { // That link has its own hold-down, which started seconds ago.
+			polled.health.ForgetFlaps()
 		}
 	}
 }

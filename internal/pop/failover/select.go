@@ -4,103 +4,182 @@ import (
 	"math"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// choiceLifetime is how often a Choice in use is made again, which keeps its targets probed.
-const choiceLifetime = probeRetention / 2
+// MaxCacheAge is how often a decision in use must be made again, which keeps its targets probed.
+const MaxCacheAge = 2 * time.Second
 
 // Choice is the routes that one class uses to one egress PoP right now. It is immutable, and all
 // its lists belong to Table's epoch.
 type Choice struct {
 	Table *route.Table
 	// Class is the class whose entry the routes come from.
-	Class wire.ClassID
-	// State is that of the best route.
-	State  State
+	Class  wire.ClassID
 	Routes []Route
+	// Rank is that of the best route. It omits any doubt that moves no packet of the class.
+	Rank health.Reason
+	// IsWorking means that some route has no fault or doubt that stops packets.
+	IsWorking bool
+	// NeedsDetour means that a shared risk may have failed, and has left no route that is known to work.
+	NeedsDetour bool
 
 	version   uint64
 	expiresAt time.Duration
 }
 
-// Route is an allocation of the epoch, with the list that stands in for it if it has failed.
+// Route is an allocation of the epoch, with the lists that stand in for it if it has failed.
 type Route struct {
 	// Planned is the route as the controller published it.
 	Planned route.Route
 	// Copies[1] is empty unless the class has two copies.
 	Copies [2]Candidate
+	// Alternative is the best list other than Copies[0]. Only an expedited class has one.
+	Alternative Candidate
 }
 
-// Candidate is a segment list with its target.
+// Candidate is a segment list with its target. Its Grade also covers what is known of its links.
 type Candidate struct {
 	Segments wire.SegmentList
-	Target   *RouteTarget
-	// hopState grades the list by its links alone, and state also by its target.
-	state, hopState State
-}
-
-// isBetterThan prefers a route that only lacks a reply to one that crosses a failed link.
-func (c Candidate) isBetterThan(other Candidate) bool {
-	return c.state > other.state || c.state == Unconfirmed && other.state == Unconfirmed && c.hopState > other.hopState
+	Target   *Target
+	Grade
+	rank health.Reason
 }
 
 // IsCurrent reports whether Select would return choice again. choice may be nil.
 func (t *Tracker) IsCurrent(now time.Duration, choice *Choice, table *route.Table) bool {
-	return choice != nil && choice.Table == table && choice.version == t.version.Load() && now < choice.expiresAt
+	return choice != nil && choice.Table == table && choice.version == t.routeVersion.Load() && now < choice.expiresAt
+}
+
+// selector chooses among the lists of one entry, under the Tracker's mutex.
+type selector struct {
+	*Tracker
+	now   time.Duration
+	table *route.Table
+	entry *route.Entry
+	// isPassive grades lists by their links alone, and starts no probes.
+	isPassive bool
 }
 
 // Select chooses the routes to egress from the entry of the first of classes that has one. A class
 // can be newer than the epoch. Without any entry, it uses the routes of last resort.
-func (t *Tracker) Select(now time.Duration, table *route.Table, egress wire.PoPID, classes ...wire.ClassID) *Choice {
-	entry := findEntry(table, egress, classes)
+func (t *Tracker) Select(now time.Duration, table *route.Table, egress wire.PoPID, service wire.Service, classes ...wire.ClassID) *Choice {
+	s := selector{Tracker: t, now: now, table: table, entry: findEntry(table, egress, classes)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	choice := &Choice{Table: table, Class: entry.Class, expiresAt: now + choiceLifetime}
-	evaluate := func(list wire.SegmentList) Candidate {
-		target := t.getRouteTarget(now, table.Epoch, list.RemoveProviders())
-		target.epoch = table.Epoch
-		target.neededAt.Store(int64(now))
-		hopState := t.evaluateHops(list).state
-		return Candidate{list, target, min(target.State(), hopState), hopState}
-	}
-	for _, planned := range entry.Routes {
-		chosen := Route{planned, t.selectCopies(table, entry, planned, evaluate)}
-		choice.State = max(choice.State, chosen.Copies[0].state, chosen.Copies[1].state)
+	choice := &Choice{Table: table, Class: s.entry.Class, expiresAt: now + MaxCacheAge, NeedsDetour: t.hasSharedRisk(now)}
+	for _, planned := range s.entry.Routes {
+		first := s.evaluatePlanned(planned.Segments, service)
+		chosen := Route{Planned: planned, Copies: s.selectCopies(first, planned.SecondCopy, service)}
+		if service == wire.ServiceExpedited {
+			chosen.Alternative = s.selectCandidate(Candidate{}, chosen.Copies[0].Segments)
+		}
+		choice.Rank = max(choice.Rank, chosen.Copies[0].rank, chosen.Copies[1].rank)
+		choice.IsWorking = choice.IsWorking || chosen.Copies[0].IsWorking() || chosen.Copies[1].IsWorking() || chosen.Alternative.IsWorking()
+		choice.NeedsDetour = choice.NeedsDetour && first.Reason() <= health.Unresponsive && !choice.IsWorking
 		choice.Routes = append(choice.Routes, chosen)
 	}
-	choice.version = t.version.Load()
+	choice.version = t.routeVersion.Load()
 	return choice
 }
 
-func (t *Tracker) selectCopies(table *route.Table, entry *route.Entry, planned route.Route, evaluate func(wire.SegmentList) Candidate) [2]Candidate {
-	if planned.SecondCopy.Len() == 0 {
-		return [2]Candidate{t.selectCandidate(table, entry, planned.Segments, wire.SegmentList{}, evaluate)}
+func (s *selector) selectCopies(first Candidate, secondList wire.SegmentList, service wire.Service) [2]Candidate {
+	if secondList.Len() == 0 {
+		return [2]Candidate{s.selectCandidate(first, wire.SegmentList{})}
 	}
 	// Only the planned copies are known to be independent, and a flap of one costs no packet.
-	first, second := evaluate(planned.Segments), evaluate(planned.SecondCopy)
-	if min(first.state, second.state) < Recovering || max(first.state, second.state) < Working {
-		first = t.selectCandidate(table, entry, planned.Segments, wire.SegmentList{}, evaluate)
-		second = t.selectCandidate(table, entry, planned.SecondCopy, first.Segments, evaluate)
+	second := s.evaluatePlanned(secondList, service)
+	if min(first.rank, second.rank) < health.HeldDown || max(first.rank, second.rank) < health.NoFault {
+		first = s.selectCandidate(first, wire.SegmentList{})
+		second = s.selectCandidate(second, first.Segments)
 	}
 	return [2]Candidate{first, second}
 }
 
+// selectCandidate returns the first healthy list other than excluded, starting with best, or else the
+// best one. It probes only the first that is unconfirmed.
+func (s *selector) selectCandidate(best Candidate, excluded wire.SegmentList) Candidate {
+	consider := func(list wire.SegmentList) {
+		if best.rank == health.NoFault || list == excluded {
+			return
+		}
+		if candidate := s.evaluateList(list); candidate.rank > best.rank {
+			best = candidate
+			s.confirmCandidate(best)
+		}
+	}
+	for _, backup := range s.entry.Backups {
+		consider(backup)
+	}
+	for _, sibling := range s.entry.Routes {
+		consider(sibling.Segments)
+	}
+	consider(wire.NewSegmentList(s.self, s.entry.Egress))
+	if best.rank < health.HeldDown {
+		if detour, ok := s.findDetour(); ok {
+			consider(detour)
+		}
+	}
+	return best
+}
+
+func (s *selector) evaluatePlanned(list wire.SegmentList, service wire.Service) Candidate {
+	planned := s.evaluateList(list)
+	planned.rank = planned.Rank(service)
+	s.confirmCandidate(planned)
+	return planned
+}
+
+func (s *selector) evaluateList(list wire.SegmentList) Candidate {
+	candidate := Candidate{Segments: list, Grade: s.gradeLinks(list)}
+	if !s.isPassive {
+		candidate.Target = s.getRouteTarget(list.RemoveProviders())
+		candidate.Grade = candidate.Join(candidate.Target.Grade())
+	}
+	candidate.rank = candidate.Reason()
+	return candidate
+}
+
+func (s *selector) confirmCandidate(candidate Candidate) {
+	if candidate.Reason() == health.Unconfirmed && candidate.Target.unansweredCount == 0 {
+		s.startProbing(s.now, candidate.Target)
+	}
+}
+
+func (s *selector) getRouteTarget(pops wire.SegmentList) *Target {
+	// Its probes stopped when an epoch dropped it, so the epoch that brings it back knows better.
+	if known := s.routes[pops]; known != nil && known.Grade().Reason() != health.NoFault && known.epoch != s.table.Epoch && !known.isNeeded(s.now) {
+		s.removeTarget(known)
+	}
+	target := s.ensureRouteTarget(s.now, pops)
+	target.epoch = s.table.Epoch
+	target.neededAt.Store(int64(s.now))
+	return target
+}
+
+func (t *Tracker) ensureRouteTarget(now time.Duration, pops wire.SegmentList) *Target {
+	if t.routes[pops] == nil {
+		t.routes[pops] = t.addTarget(now, ProbeRequest{Segments: pops, Egress: pops.Egress()}, t.gradeNewRoute(now, pops))
+	}
+	return t.routes[pops]
+}
+
 // AppendControlRoutes appends the routes of class to send a message to pop on: none if none is thought to
 // work. Unlike Select it starts no probes, which would cause notices, which need control routes.
-func (t *Tracker) AppendControlRoutes(lists []wire.SegmentList, table *route.Table, pop wire.PoPID, class wire.ClassID) []wire.SegmentList {
-	entry := findEntry(table, pop, []wire.ClassID{class})
+func (t *Tracker) AppendControlRoutes(now time.Duration, lists []wire.SegmentList, table *route.Table, pop wire.PoPID, class wire.ClassID) []wire.SegmentList {
+	s := selector{Tracker: t, now: now, table: table, entry: findEntry(table, pop, []wire.ClassID{class}), isPassive: true}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	best := t.selectCandidate(table, entry, entry.Routes[0].Segments, wire.SegmentList{}, t.evaluateHops)
-	if best.state <= Unconfirmed {
+	best := s.selectCandidate(s.evaluateList(s.entry.Routes[0].Segments), wire.SegmentList{})
+	if best.Fault.State() <= health.Suspect {
 		return lists
 	}
 	lists = append(lists, best.Segments)
 	// Only neighbors send reachable sets, so a later hop can fail unnoticed.
-	for _, backup := range entry.Backups {
-		if best.Segments.Len() > 3 && backup != best.Segments && t.evaluateHops(backup).state > Unconfirmed {
+	for _, backup := range s.entry.Backups {
+		if best.Segments.Len() > 3 && backup != best.Segments && t.gradeLinks(backup).IsWorking() {
 			lists = append(lists, backup)
 		}
 	}
@@ -117,55 +196,20 @@ func findEntry(table *route.Table, egress wire.PoPID, classes []wire.ClassID) *r
 	return &route.Entry{Egress: egress, Class: classes[0], Routes: []route.Route{direct}}
 }
 
-// selectCandidate returns the first working list other than excluded, or else the best one.
-func (t *Tracker) selectCandidate(table *route.Table, entry *route.Entry, planned, excluded wire.SegmentList, evaluate func(wire.SegmentList) Candidate) Candidate {
-	best := evaluate(planned)
-	consider := func(list wire.SegmentList) {
-		if best.state == Working || list == excluded {
-			return
-		}
-		if candidate := evaluate(list); candidate.isBetterThan(best) {
-			best = candidate
-		}
+// gradeLinks grades list by the direct link and the reachable sets alone.
+func (t *Tracker) gradeLinks(list wire.SegmentList) Grade {
+	grade := NewGrade(health.TimedOut)
+	if neighbor, isKnown := t.neighbors[list[1].PoP()]; isKnown {
+		grade = neighbor.Grade
 	}
-	for _, backup := range entry.Backups {
-		consider(backup)
-	}
-	for _, sibling := range entry.Routes {
-		consider(sibling.Segments)
-	}
-	consider(wire.NewSegmentList(t.self, entry.Egress))
-	if best.state < Recovering {
-		if detour, ok := t.findDetour(table, entry.Egress); ok {
-			consider(detour)
-		}
-	}
-	return best
-}
-
-// findDetour returns the route through the nearest PoP that is known to reach egress.
-func (t *Tracker) findDetour(table *route.Table, egress wire.PoPID) (detour wire.SegmentList, ok bool) {
-	var roundTrip time.Duration
-	for _, transit := range table.TransitPoPs {
-		neighbor := t.neighbors[transit]
-		if transit == egress || neighbor.State != Working || !t.reachable[transit].Contains(egress) || ok && neighbor.RoundTrip >= roundTrip {
-			continue
-		}
-		list := wire.NewSegmentList(t.self, transit, egress)
-		if target := t.routes[list]; target == nil || target.State() != Failed {
-			detour, roundTrip, ok = list, neighbor.RoundTrip, true
-		}
-	}
-	return detour, ok
-}
-
-// evaluateHops grades list by the direct link and the reachable sets alone.
-func (t *Tracker) evaluateHops(list wire.SegmentList) Candidate {
-	state := t.neighbors[list[1].PoP()].State
 	for index := 2; index < list.Len(); index++ {
 		if reachable, isKnown := t.reachable[list[index-1].PoP()]; isKnown && !reachable.Contains(list[index].PoP()) {
-			state = min(state, Unconfirmed)
+			grade.Fault = min(grade.Fault, health.LinkDown)
 		}
 	}
-	return Candidate{Segments: list, state: state}
+	return grade
+}
+
+func (t *Tracker) hasFailedLink(route *Target) bool {
+	return t.gradeLinks(route.request.Segments).Fault.State() <= health.Suspect
 }

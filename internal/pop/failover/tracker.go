@@ -1,7 +1,11 @@
-// Package failover chooses among an epoch's routes and a site's PoPs without the controller. Its
-// evidence is notices from other PoPs, replies to probes, and each PoP's set of reachable PoPs.
+// Package failover chooses among an epoch's routes and a site's PoPs without the controller.
 //
-// It performs no I/O, and takes the node's clock as an argument.
+// Each route, and each site behind an egress PoP, is a Target with a Grade of two parts. Its fault is
+// what is known to be wrong. Its doubt is an early alarm, which a stall raises too and which the next
+// probe reply ends. An expedited packet leaves its planned route only for a fault, and gets a second
+// copy while that route is in doubt. All other packets leave for either.
+//
+// The package performs no I/O, and takes the node's clock as an argument.
 package failover
 
 import (
@@ -10,74 +14,94 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// State grades a route, or an egress PoP's link to a site. Greater is better.
-type State uint32
+// Grade is the health of a link, a route, or the whole way to a site.
+type Grade struct {
+	Fault health.Reason
+	// Doubt is health.Unresponsive, health.Unconfirmed or health.NoFault.
+	Doubt health.Reason
+}
 
-// States.
-const (
-	Failed State = iota
-	// Unconfirmed has not failed, but there is reason to doubt it and no probe has been answered since.
-	Unconfirmed
-	Impaired
-	// Recovering answers probes and is in hold-down.
-	Recovering
-	Working
-)
+// NewGrade returns a Grade without doubt.
+func NewGrade(fault health.Reason) Grade { return Grade{fault, health.NoFault} }
+
+// Reason returns the worse of the fault and the doubt.
+func (g Grade) Reason() health.Reason { return min(g.Fault, g.Doubt) }
+
+// Rank returns the reason by which packets of service choose their route.
+func (g Grade) Rank(service wire.Service) health.Reason {
+	if service == wire.ServiceExpedited {
+		return g.Fault
+	}
+	return g.Reason()
+}
+
+// IsWorking reports whether packets are expected to arrive.
+func (g Grade) IsWorking() bool { return g.Reason() > health.Unconfirmed }
+
+// Join returns the grade of g and next in series.
+func (g Grade) Join(next Grade) Grade {
+	return Grade{min(g.Fault, next.Fault), min(g.Doubt, next.Doubt)}
+}
 
 // Tracker is one ingress PoP's knowledge of what works. It is safe for concurrent use.
 type Tracker struct {
 	self wire.PoPID
-	// version changes whenever Select may give another result.
-	version                    atomic.Uint64
+	// routeVersion changes whenever Select may give another result.
+	routeVersion, generation   atomic.Uint64
 	nextPollAt, earliestPollAt atomic.Int64
 	// sites holds only the sites that have been in doubt. Each shard is copied on write.
 	sites [256]siteShard
 
 	mutex   sync.Mutex
-	routes  map[wire.SegmentList]*RouteTarget
-	targets map[uint32]target
+	routes  map[wire.SegmentList]*Target
+	targets map[uint32]*Target
 	lastID  uint32
-	// pending holds the targets that are not Working or await a reply.
-	pending    map[target]struct{}
-	suspicions map[wire.PoPID]suspicion
-	// confirmUntil holds, for an undrained PoP, until when new routes with it start as Unconfirmed.
-	confirmUntil map[wire.PoPID]time.Duration
-	neighbors    map[wire.PoPID]Neighbor
-	reachable    map[wire.PoPID]wire.PoPSet
-	// silentUntil holds when the silence of each hop expires.
-	silentUntil map[hop]time.Duration
-	probeBudget *rate.Limiter
-	cleanupAt   time.Duration
+	// pending holds the targets that Poll must visit.
+	pending   map[*Target]struct{}
+	cleanupAt time.Duration
+
+	neighbors map[wire.PoPID]Neighbor
+	reachable map[wire.PoPID]wire.PoPSet
+	alarms    alarms
+	searches  map[wire.PoPID]*detourSearch
 }
 
 // Neighbor describes the direct link from the ingress to another PoP.
 type Neighbor struct {
-	State     State
+	Grade
 	RoundTrip time.Duration
-	// IsSilent is link.Selection.IsSilent.
-	IsSilent bool
+	// IsProbeOverdue means that the PoP's scheduled probes are missing on several providers.
+	IsProbeOverdue bool
 }
 
 // NewTracker returns the tracker of the ingress PoP self.
 func NewTracker(self wire.PoPID) *Tracker {
 	return &Tracker{
-		probeBudget:  rate.NewLimiter(maxProbeRate, maxProbeBurst),
-		self:         self,
-		routes:       map[wire.SegmentList]*RouteTarget{},
-		targets:      map[uint32]target{},
-		pending:      map[target]struct{}{},
-		suspicions:   map[wire.PoPID]suspicion{},
-		confirmUntil: map[wire.PoPID]time.Duration{},
-		neighbors:    map[wire.PoPID]Neighbor{},
-		reachable:    map[wire.PoPID]wire.PoPSet{},
-		silentUntil:  map[hop]time.Duration{},
+		self:      self,
+		routes:    map[wire.SegmentList]*Target{},
+		targets:   map[uint32]*Target{},
+		pending:   map[*Target]struct{}{},
+		neighbors: map[wire.PoPID]Neighbor{},
+		reachable: map[wire.PoPID]wire.PoPSet{},
+		alarms:    alarms{doubtedUntil: map[wire.PoPID]time.Duration{}},
+		searches:  map[wire.PoPID]*detourSearch{},
 	}
+}
+
+// Generation changes whenever a grade does. A decision that rests on grades may be cached until then,
+// for at most MaxCacheAge.
+func (t *Tracker) Generation() uint64 { return t.generation.Load() }
+
+// AdvanceGeneration is for a change in a grade that the caller holds itself.
+func (t *Tracker) AdvanceGeneration() { t.generation.Add(1) }
+
+func (t *Tracker) invalidateChoices() {
+	t.routeVersion.Add(1)
+	t.AdvanceGeneration()
 }
 
 // SetNeighbor records the state of the direct link to pop.
@@ -86,18 +110,16 @@ func (t *Tracker) SetNeighbor(now time.Duration, pop wire.PoPID, neighbor Neighb
 	defer t.mutex.Unlock()
 	previous := t.neighbors[pop]
 	t.neighbors[pop] = neighbor
-	if neighbor.IsSilent && !previous.IsSilent {
-		t.setSilence(now, hop{t.self, pop}, link.Never)
-	} else if previous.IsSilent && !neighbor.IsSilent {
-		t.setSilence(now, hop{t.self, pop}, now)
+	if previous.Grade != neighbor.Grade {
+		t.invalidateChoices()
 	}
-	if previous.State == neighbor.State {
-		return
-	}
-	t.version.Add(1)
-	if neighbor.State == Failed {
+	if neighbor.Fault.State() == health.Down {
 		delete(t.reachable, pop)
-		t.suspectPoP(now, pop)
+	}
+	if previous.IsWorking() && !neighbor.IsWorking() {
+		t.raiseAlarm(now, pop)
+	} else if neighbor.IsProbeOverdue && !previous.IsProbeOverdue {
+		t.correlateSymptom(now, pop)
 	}
 }
 
@@ -107,7 +129,7 @@ func (t *Tracker) SetReachable(pop wire.PoPID, reachable wire.PoPSet) (hasChange
 	defer t.mutex.Unlock()
 	if known, ok := t.reachable[pop]; !ok || !bytes.Equal(known, reachable) {
 		t.reachable[pop] = bytes.Clone(reachable)
-		t.version.Add(1)
+		t.invalidateChoices()
 		return true
 	}
 	return false

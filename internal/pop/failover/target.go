@@ -1,0 +1,131 @@
+package failover
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// A target is probed for probeRetention after traffic last needed it, and kept for targetRetention.
+	probeRetention  = 5 * time.Second
+	targetRetention = time.Minute
+	// timestampResolution keeps workers from writing a shared timestamp for each packet.
+	timestampResolution = 10 * time.Millisecond
+)
+
+// Target is what a probe tests: a sequence of PoPs, whatever the providers, or the link from an egress
+// PoP to a site.
+type Target struct {
+	// Forwarding accesses these without the Tracker's mutex.
+	grade                             atomic.Uint32
+	neededAt, lastUsedAt, nextProbeAt atomic.Int64
+	// loweredAt is when the grade last fell. Replies to earlier probes say nothing.
+	loweredAt atomic.Int64
+
+	// request lacks the fields that differ between probes. Its Segments are empty for a site.
+	request ProbeRequest
+
+	unansweredCount int
+	// roundTrip is 0 until the first reply.
+	roundTrip time.Duration
+
+	// Only a route has these. epoch is the last one that needed it.
+	epoch     wire.Epoch
+	failedHop hop
+	health    health.Health
+}
+
+type hop struct{ from, to wire.PoPID }
+
+// Grade returns the target's current grade.
+func (t *Target) Grade() Grade {
+	encoded := t.grade.Load()
+	return Grade{health.Reason(encoded), health.Reason(encoded >> 8)}
+}
+
+func (t *Target) storeGrade(grade Grade) { t.grade.Store(uint32(grade.Fault) | uint32(grade.Doubt)<<8) }
+
+func (t *Target) isSite() bool { return t.request.Probe.Site != 0 }
+
+func (t *Target) isNeeded(now time.Duration) bool { return getAge(&t.neededAt, now) <= probeRetention }
+
+func (t *Target) findPoP(pop wire.PoPID) int {
+	return slices.Index(t.request.Segments[:], wire.NewSegment(pop, wire.AnyProvider))
+}
+
+// ContainsPoP reports whether the route visits pop.
+func (t *Target) ContainsPoP(pop wire.PoPID) bool { return t.findPoP(pop) >= 0 }
+
+func (t *Target) containsHop(h hop) bool {
+	index := t.findPoP(h.to)
+	return index > 0 && t.request.Segments[index-1].PoP() == h.from
+}
+
+func refreshTime(timestamp *atomic.Int64, now time.Duration) {
+	if getAge(timestamp, now) > timestampResolution {
+		timestamp.Store(int64(now))
+	}
+}
+
+func getAge(timestamp *atomic.Int64, now time.Duration) time.Duration {
+	return now - time.Duration(timestamp.Load())
+}
+
+func (t *Tracker) addTarget(now time.Duration, request ProbeRequest, grade Grade) *Target {
+	t.lastID = (t.lastID + 1) &^ detourProbeFlag
+	request.Probe.ID = t.lastID
+	added := &Target{request: request}
+	added.storeGrade(grade)
+	added.health.RecordRecovery(now, now, 0)
+	added.neededAt.Store(int64(now))
+	added.nextProbeAt.Store(int64(now - time.Duration(t.lastID%16)*sparseProbeDelay/16)) // spreads the first probes
+	t.targets[t.lastID] = added
+	return added
+}
+
+func (t *Tracker) removeTarget(removed *Target) {
+	delete(t.targets, removed.request.Probe.ID)
+	delete(t.pending, removed)
+	if removed.isSite() {
+		t.storeSiteTarget(siteKey{removed.request.Probe.Site, removed.request.Egress}, nil)
+	} else {
+		delete(t.routes, removed.request.Segments)
+	}
+}
+
+func (t *Tracker) removeUnusedTargets(now time.Duration) {
+	if now < t.cleanupAt {
+		return
+	}
+	t.cleanupAt = now + probeRetention
+	for _, candidate := range t.targets {
+		if getAge(&candidate.neededAt, now) > targetRetention {
+			t.removeTarget(candidate)
+		}
+	}
+}
+
+func (t *Tracker) setGrade(changed *Target, grade Grade) {
+	if changed.Grade() == grade {
+		return
+	}
+	if changed.storeGrade(grade); changed.isSite() {
+		t.AdvanceGeneration()
+	} else {
+		t.invalidateChoices()
+	}
+}
+
+// lowerGrade makes lowered no better than limit.
+func (t *Tracker) lowerGrade(now time.Duration, lowered *Target, limit Grade) (hasChanged bool) {
+	grade := lowered.Grade().Join(limit)
+	if hasChanged = grade != lowered.Grade(); hasChanged {
+		lowered.loweredAt.Store(int64(now))
+		t.setGrade(lowered, grade)
+	}
+	return hasChanged
+}

@@ -1,0 +1,85 @@
+package pop
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/pop/failover"
+	"vasterline.dev/vasterline/internal/scheduler"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// maxNoticeInterval ends the backoff of a notice that packets keep causing.
+const maxNoticeInterval = 250 * time.Millisecond
+
+// noticeKind is a message that a customer packet may cause.
+type noticeKind uint8
+
+const (
+	noticeFlowHint noticeKind = iota
+	noticeStatus
+	noticeICMP
+	noticeMembers
+	// noticeLink plus a health.Reason is a wire.Notice.
+	noticeLink
+)
+
+func (w *worker) isNoticeDue(kind noticeKind, recipient, subject uint32) bool {
+	maxInterval := maxNoticeInterval
+	if kind == noticeICMP { // Each is about another packet.
+		maxInterval = scheduler.MinNoticeInterval
+	}
+	return w.notices.IsDue(w.Now(), scheduler.NoticeKey{Kind: uint8(kind), Recipient: recipient, Subject: subject}, maxInterval)
+}
+
+// gradeLink grades a link as a part of a route. Its sender works around whatever else is wrong with it.
+func gradeLink(state health.State, isUnresponsive bool) failover.Grade {
+	grade := failover.NewGrade(health.NoFault)
+	switch state {
+	case health.Down, health.Suspect:
+		grade.Fault = health.TimedOut
+	case health.Lossy:
+		grade.Fault = health.PacketLoss
+	case health.Recovering:
+		grade.Fault = health.HeldDown
+	}
+	if isUnresponsive {
+		grade.Doubt = health.Unresponsive
+	}
+	return grade
+}
+
+// getGrade grades the link to the PoP. n may be nil.
+func (n *neighbor) getGrade() failover.Grade {
+	if n == nil {
+		return gradeLink(health.Down, false)
+	}
+	selection := n.getLink().peer.Selection()
+	return gradeLink(selection.State(), selection.IsUnresponsive())
+}
+
+// getGrade grades the access link. s may be nil.
+func (s *attachedSite) getGrade() failover.Grade {
+	state := s.getQuality()
+	if state <= health.Suspect {
+		return failover.NewGrade(health.ReportedDown)
+	}
+	return gradeLink(state, s.hasEdge() && s.getPeer().Selection().IsUnresponsive())
+}
+
+// reportLink sends notice to the ingress of header, unless its link is healthy.
+func (w *worker) reportLink(header wire.RouteHeader, notice wire.Notice) {
+	if notice.Reason != health.NoFault && allowsReply(header) &&
+		w.isNoticeDue(noticeLink+noticeKind(notice.Reason), header.Ingress().Pack()<<16|uint32(notice.Next), uint32(notice.Site)) {
+		w.notifyIngress(header, notice)
+	}
+}
+
+// correctTreatment sends a hint if the edge has not given packet the expected treatment. The standby
+// PoP of a hedged packet leaves that to the active one.
+func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket, received, expected wire.Treatment) {
+	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 &&
+		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
+		w.sendSiteMessage(source.getPeer(), wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: expected}, nil)
+	}
+}
