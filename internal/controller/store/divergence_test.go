@@ -160,3 +160,26 @@ func TestCopiedMarkerDoesNotVoteWithoutTheOtherReplicas(t *testing.T) {
 		c.requireRepair()
 	})
 }
+
+func TestTwoOfFiveDistantReplicasRestoreLostWrites(t *testing.T) {
+	for rotation := range 5 {
+		runCluster(t, clusterOptions{replicaCount: 5, roundTrip: 300 * time.Millisecond}, func(_ *testing.T, c *testCluster) {
+			leader, followers := c.waitForLeader()
+			ids := slices.Insert(followers, rotation, leader)
+			holders, damaged, lagging := ids[:2], ids[2], ids[3:]
+			time.Sleep(2 * retryInterval)
+			rollBack := c.copyFiles(c.getMarkerPath(damaged), c.getLogPath(damaged))
+			c.killReplicas(lagging...)
+			c.waitForLeader(ids[:3]...)
+			c.writeValues(holders[0], "a", "b")
+			time.Sleep(retryInterval)
+			c.killReplicas(ids[:3]...)
+			rollBack()
+			c.leaderships.Clear()
+			c.startReplicas(ids[2:]...)
+			c.waitForLeader(ids[2:]...)
+			c.startReplicas(holders[1])
+			(&rolledBackCluster{testCluster: c, holder: holders[0], expected: []string{"a", "b"}}).requireRepair()
+		})
+	}
+}

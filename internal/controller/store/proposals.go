@@ -11,8 +11,9 @@ import (
 
 type proposal struct {
 	request
-	kind    entryKind
-	payload []byte
+	kind              entryKind
+	payload           []byte
+	needsWitnessCheck bool
 	// changeType and memberID describe an entryMembership to Raft.
 	changeType raftpb.ConfChangeType
 	memberID   uint64
@@ -28,8 +29,8 @@ func (s *Store) Propose(ctx context.Context, command []byte) (any, error) {
 		return nil, newInvalidError("command size %d exceeds the limit of %d bytes", len(command), MaxCommandSize)
 	}
 	start := time.Now()
-	result, err := s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command})
-	for errors.Is(err, errWitnessAhead) {
+	result, err := s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command, needsWitnessCheck: true})
+	if errors.Is(err, errWitnessAhead) { // Only once: under load, the PoPs may always be ahead of a slow replica.
 		if err = s.checkObservedWitness(ctx); err == nil {
 			result, err = s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command})
 		}
@@ -52,7 +53,7 @@ func (s *Store) submitProposals() {
 	batchSize := 0
 	isWitnessAhead := s.isWitnessAhead(s.getHighestWitness(), s.cluster.Generation, term)
 	for _, p := range s.queued {
-		if isWitnessAhead && p.kind == entryCommand {
+		if isWitnessAhead && p.needsWitnessCheck {
 			p.done <- outcome{err: errWitnessAhead}
 			continue
 		}
