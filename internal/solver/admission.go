@@ -44,7 +44,9 @@ func (s *solution) placeLatencyExcess() {
 		p.demandBps += p.excessBps
 		for index, a := range p.allocations {
 			p.allocations[index].savedBps = a.rateBps
-			search.allocateFlows(p, index, a.previousBps-a.rateBps, evictionUtilization)
+			if missingBps := a.previousBps - a.rateBps; missingBps > roundingBps {
+				s.allocate(p, index, min(math.Ceil((missingBps-roundingBps)/p.flowBps)*p.flowBps, p.demandBps-p.placedBps, s.routeSpareBps(&a.list, evictionUtilization)))
+			}
 		}
 	}
 	for _, p := range s.cappedPlacements {

@@ -68,9 +68,9 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 				allocation{list: list, secondCopy: s.decodeList(installed.SecondCopy), previousBps: rateBps, installedBps: rateBps})
 		}
 	}
-	if len(result.allocations) > flowCount {
-		slices.SortStableFunc(result.allocations, func(left, right allocation) int { return cmp.Compare(right.previousBps, left.previousBps) })
-		result.allocations = result.allocations[:flowCount]
+	for len(result.allocations) > flowCount { // The other routes keep their order.
+		smallest := slices.MinFunc(result.allocations, func(left, right allocation) int { return cmp.Compare(left.previousBps, right.previousBps) })
+		result.allocations = slices.DeleteFunc(result.allocations, func(a allocation) bool { return a.list == smallest.list })
 	}
 	return result
 }

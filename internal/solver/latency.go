@@ -23,7 +23,8 @@ const (
 	// unlimitedUtilization applies to the rest, so that every demand has a route.
 	unlimitedUtilization = 1e12
 
-	maxImprovementRounds = 16
+	// Two demands that swap routes may move only a few flows in each pass.
+	improvementPassesPerRound = 16
 )
 
 // placeLatencyClass reports whether some flows fit nowhere. An overflow can take a link past
@@ -51,8 +52,9 @@ func (p *placement) hasMovedFlows() bool {
 // runLatencyRound puts whole flows on the shortest route with spare capacity. Each placement is
 // counted before the next one is chosen, so a small path attracts only what fits.
 func (s *searcher) runLatencyRound(class Class, placements []*placement) (hasOverflow, isOverloaded bool) {
+	passCount := improvementPassesPerRound * countRounds(placements)
 	placements = s.placeFlows(class, placements, evictionUtilization, targetUtilization)
-	for range maxImprovementRounds { // One demand's move may free capacity for an earlier one.
+	for range passCount { // One demand's move may free capacity for an earlier one.
 		placements = slices.DeleteFunc(placements, s.isSettled)
 		hasMoved := false
 		for _, p := range placements {

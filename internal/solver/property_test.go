@@ -220,7 +220,10 @@ var (
 )
 
 // regressionSeeds have each violated a property.
-var regressionSeeds = []uint64{54, 240, 1418, 1597, 1617, 1821, 3462, 3655, 3902, 4041, 4466, 5449, 7252, 10387, 17799, 23394, 23591, 26873}
+var regressionSeeds = []uint64{
+	54, 240, 1418, 1597, 1617, 1821, 3462, 3655, 3902, 4041, 4466, 5449, 7252, 10387, 17799, 23394, 23591, 26873,
+	113389, 114394, 114600, 114974, 115725, 116936, 125301, 131598,
+}
 
 func TestPropertiesOnRandomTopologies(t *testing.T) {
 	seeds := slices.Clone(regressionSeeds)
