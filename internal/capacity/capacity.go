@@ -244,7 +244,7 @@ func (n *Node) GetPathCapacity(peer *Peer, provider wire.ProviderID) uint64 {
 func (n *Node) HasBurstAt(sentAt time.Duration, peer *Peer, provider wire.ProviderID) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return sentAt < peer.paths[provider].outbound.burstAt+trickleDuration+2*checkInterval
+	return sentAt < peer.paths[provider].outbound.burstAt+burstQueueDuration+2*checkInterval
 }
 
 // GetPortCapacities is GetPathCapacity for both directions of a port.

@@ -31,28 +31,24 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 
 // divideLimit gives each loaded path a rate grant.
 func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
-	const bindingFactor, steadyFactor, usedFraction = 0.995, 0.9, 0.8
+	const bindingFactor, usedFraction = 0.995, 0.8
 	limitBps, kind := p.getLimit(now), wire.FeedbackGrant
 	if p.load.getSustained() > limitBps || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
 		p.backoffUntil = now + backoffDuration
 	}
-	getLoad := (*loadMeter).getRate
 	if now < p.backoffUntil {
 		kind = wire.FeedbackBackoff
-		if p.load.getSustained() > limitBps*steadyFactor {
-			getLoad = (*loadMeter).getMean // It is slower, but has less noise.
-		}
 	}
-	spareBps, loadedBps, limitedCount := limitBps-getLoad(&p.load), 1.0, 0
+	spareBps, loadedBps, limitedCount := limitBps-p.load.getRate(), 1.0, 0
 	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }
 	for _, received := range loaded {
-		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
+		if loadedBps += received.inbound.load.getRate(); isLimited(&received.inbound) {
 			limitedCount++
 		}
 	}
 	for _, received := range loaded {
 		state := &received.inbound
-		switch pathBps := getLoad(&state.load); {
+		switch pathBps := state.load.getRate(); {
 		case kind != wire.FeedbackGrant && spareBps < 0: // All bulk obeys, so the rate grants sum to the limit.
 			state.grantBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
 		case kind != wire.FeedbackGrant && isLimited(state):

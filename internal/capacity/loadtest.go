@@ -16,15 +16,15 @@ const (
 	paddingInterval = 2 * time.Millisecond
 	// maxCatchUp bounds the burst after a late poll.
 	maxCatchUp = 25 * time.Millisecond
-	// A trickle is a minimal datagram per binWidth, which shows the receiver the course of a queue.
-	trickleDuration = 120 * time.Millisecond
-	// referenceCount paths with a trickle tell a queue at a port from one on a path.
+	// referenceCount paths with padding tell a queue at a port from one on a path.
 	referenceCount = 2
 
 	// A burst tests a path that has become faster, before traffic moves to it.
 	burstDuration = 25 * time.Millisecond
-	burstInterval = time.Second / 4
-	maxBurstBps   = 1e9
+	// burstQueueDuration is how long the queue of a burst may stand.
+	burstQueueDuration = 120 * time.Millisecond
+	burstInterval      = time.Second / 4
+	maxBurstBps        = 1e9
 )
 
 // Each path is tested together with all paths from the sender's port, on the sender's clock, and
@@ -85,20 +85,20 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
 		state.updateLoad(now, elapsed, n.withheldFraction)
-		state.tests[senderTest].rateBps, state.isReference = 0, false
+		state.tests[senderTest].rateBps = 0
 		state.tests[receiverTest].rateBps = min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
 	}
-	for index, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.load }) {
+	for _, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.load }) {
 		state := &share.outbound
 		rateBps := min(share.paddingBps, state.getMaxPadding(state.getTestLevel(now)))
 		if state.hasGrant(now) { // The receiver's other paths are not tested at this time.
 			rateBps = min(rateBps, 2*state.maxPaddingBps)
 		}
-		state.tests[senderTest].rateBps, state.isReference = rateBps, index < referenceCount && port.getTestLevel(now) > 0
+		state.tests[senderTest].rateBps = rateBps
 	}
 	for _, peer := range n.peers {
 		sent := &peer.paths[provider]
-		if state := &sent.outbound; state.tests[senderTest].rateBps+state.tests[receiverTest].rateBps > 0 || now-state.burstAt < trickleDuration {
+		if state := &sent.outbound; state.tests[senderTest].rateBps+state.tests[receiverTest].rateBps > 0 || now-state.burstAt < burstQueueDuration {
 			n.testedPaths = append(n.testedPaths, sent)
 		}
 	}
@@ -169,21 +169,20 @@ func (p *padder) takeBytes(now, phase, duration time.Duration, tested *outbound)
 // planPadding returns when the path next needs padding.
 func (p *path) planPadding(now time.Duration, output *actions) (nextPollAt time.Duration) {
 	state, clock := &p.outbound, wire.NewTimestamp(now)
-	wireBytes, rateBps, delay, hasTrickle := 0, 0.0, testPeriod, now-state.burstAt < trickleDuration
+	wireBytes, rateBps, delay, hasTrickle := 0, 0.0, testPeriod, now-state.burstAt < burstQueueDuration
 	for kind, testClock := range [testCount]wire.Timestamp{senderTest: clock, receiverTest: clock + state.rawDelay} {
 		test, phase := &state.tests[kind], time.Duration(testClock)*time.Microsecond%testPeriod
 		if test.rateBps == 0 {
 			continue
 		}
 		delay = min(delay, testPeriod-phase)
-		hasTrickle = hasTrickle || kind == senderTest && state.isReference && phase < trickleDuration
 		// Two tests that coincide must not add up to an overload.
 		if byteCount := test.takeBytes(now, phase, testDuration, &state.outbound); (phase < testDuration || byteCount > 0) && test.rateBps > rateBps {
 			wireBytes, rateBps, delay = byteCount, test.rateBps, paddingInterval
 		}
 	}
 	wireBytes += state.burst.takeBytes(now, now-state.burstAt, burstDuration, &state.outbound)
-	if hasTrickle {
+	if hasTrickle { // A minimal datagram per binWidth shows the receiver how the queue of a burst drains.
 		delay = paddingInterval
 	}
 	if wireBytes > 0 || hasTrickle && now-time.Duration(state.offsetSentAt.Load()) >= binWidth {

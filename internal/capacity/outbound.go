@@ -27,10 +27,9 @@ type outboundPath struct {
 	grantBps, paddingBps, maxPaddingBps float64
 	rawDelay                            wire.Timestamp
 
-	tests       [testCount]padder
-	isReference bool
-	burst       padder
-	burstAt     time.Duration
+	tests   [testCount]padder
+	burst   padder
+	burstAt time.Duration
 }
 
 type outboundPort struct {
@@ -115,7 +114,7 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain)
 	}
 	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
-	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < trickleDuration
+	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
 	// Without load of its own, the path has only seen the queue of another.
 	hasLoad := pathQueue.rateBps > minCapacityBps || isOverflow && (state.load.getPeak() > minCapacityBps || isBurst)
 	if hasLoad && !isPortFull {
