@@ -1,5 +1,7 @@
 # Telling a queue from a late host
 
+[Slack](capacity-slack.md) has since replaced the error estimates and the margin.
+
 ## Problem
 
 Four faults remained in [the second design](capacity-proof.md). Traces of the lab and of virtual time gave these causes:
