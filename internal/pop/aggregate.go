@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
@@ -57,17 +58,23 @@ func (a *aggregate) setRoutes(routes *failover.Choice, class *policy.Class) egre
 
 // updateAggregates runs off the workers, because its cost grows with the number of flows.
 func (n *Node) updateAggregates(ctx context.Context) {
+	// Members that start together must not move flows at the same instant.
+	_ = ctxtime.Sleep(ctx, qos.UpdateInterval*time.Duration(n.self.Index)/wire.MaxMembers)
 	for ticks := time.Tick(qos.UpdateInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		hasSurged := false
-		for egress := range n.snapshot.Load().allNeighbors {
+		config, hasSurged := n.snapshot.Load(), false
+		n.applySiblingLoads(config)
+		for egress := range config.allNeighbors {
 			for traffic := range egress.allAggregates {
 				hasSurged = traffic.Update(n.mesh.Now()) || hasSurged
 			}
+		}
+		if n.hasSiblings() {
+			n.sendLoads(config)
 		}
 		if hasSurged {
 			n.reporter.signalChange()

@@ -30,6 +30,8 @@ type self struct {
 	status atomic.Pointer[wire.MemberStatus]
 	// undesignatedAt is when another member was last designated.
 	undesignatedAt atomic.Int64
+	// leasedFraction holds the bits of the last member.Lease.GetFraction.
+	leasedFraction atomic.Uint64
 
 	// designatedReachable is the set of PoPs that the designated member last reached, if that is another one.
 	designatedReachable atomic.Pointer[wire.PoPSet]
@@ -162,6 +164,7 @@ func (n *neighbor) checkMembers(indexes wire.MemberSet) {
 // handleMemberStatus takes the reachable PoPs only from a designated member, because another seldom probes.
 func (w *worker) handleMemberStatus(sender *memberLink, status *wire.BackboneStatus) {
 	remote := sender.pop
+	sender.reachedSiblings.Store(uint32(status.ReachedMembers))
 	previous := remote.members.GetView()
 	remote.checkMembers(remote.members.SetStatus(sender.index, status.MemberStatus))
 	view := remote.members.GetView()

@@ -36,6 +36,10 @@ type memberLink struct {
 	peer     *mesh.Peer
 	capacity *capacity.Peer
 	catchUp  peerCatchUp
+	// reachedSiblings is the last wire.BackboneStatus.ReachedMembers.
+	reachedSiblings atomic.Uint32
+	// loads is for a member of this PoP.
+	loads receivedLoads
 	// config is guarded by Node.configMutex.
 	config mesh.PeerConfig
 

@@ -91,6 +91,9 @@ func (n *Node) announceRouters(now time.Duration) {
 }
 
 func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.Reason {
+	if part, data, ok := wire.ParseMessage[wire.LoadsPart](encoded); ok {
+		return w.handleLoadsPart(sender, part, data)
+	}
 	if sender.pop != &w.node.siblings {
 		return drop.WrongRole
 	}

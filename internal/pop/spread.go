@@ -63,6 +63,7 @@ func (c *peerCatchUp) isActive(now time.Duration) bool { return int64(now) < c.e
 func (n *Node) appendBackboneStatus(buffer []byte, recipient *memberLink) []byte {
 	status := wire.BackboneStatus{
 		MemberStatus: n.getMemberStatus(recipient.pop == &n.siblings), IsCatchingUp: n.isCatchingUp(n.mesh.Now()), Reachable: n.backbone.Load().reachable,
+		ReachedMembers: recipient.pop.members.GetView().Working,
 	}
 	if n.exchange != nil {
 		status.Config = n.exchange.GetStatus()
