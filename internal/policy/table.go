@@ -33,6 +33,9 @@ type Site struct {
 	ratesByClassName map[string]float64
 }
 
+// TenantName returns the name of the site's tenant.
+func (s *Site) TenantName() string { return s.tenantName }
+
 // Class is a compiled traffic class. It is immutable.
 type Class struct {
 	ID      wire.ClassID

@@ -77,6 +77,8 @@ func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32
 		return drop.Denied
 	case decision.Verdict != policy.Forward || decision.Destination.ID != destination:
 		return drop.WrongDestination
+	case w.node.isTenantStale(decision.Destination):
+		return drop.CatchingUp
 	}
 	return drop.None
 }

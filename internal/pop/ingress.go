@@ -95,6 +95,9 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 	label := w.flow.Label(source.id)
 	switch decision := w.decisions.Classify(w.config.policy, source.id, &w.flow, label); decision.Verdict {
 	case policy.Forward:
+		if w.node.isTenantStale(decision.Destination) {
+			return classifiedPacket{}, drop.CatchingUp
+		}
 		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, source: source.id, destination: decision.Destination, class: decision.Class}, drop.None
 	case policy.NoRoute:
 		w.sendICMPError(source, data, ippacket.NoRoute())

@@ -10,9 +10,9 @@ import (
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/spread"
 	"vasterline.dev/vasterline/internal/scheduler"
-	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -29,6 +29,11 @@ func (n *Node) SpreadConfig(store spread.Store, verifier pki.Verifier) *spread.E
 // isCatchingUp reports whether the configuration may be too old for site packets.
 func (n *Node) isCatchingUp(now time.Duration) bool {
 	return n.exchange != nil && !n.exchange.IsOpen(now)
+}
+
+// isTenantStale reports whether the node is late with a change of the tenant of site.
+func (n *Node) isTenantStale(site *policy.Site) bool {
+	return n.exchange != nil && n.exchange.HasStaleTenants() && n.exchange.IsTenantStale(site.TenantName())
 }
 
 func (w *worker) pollConfigGate() time.Duration {
@@ -93,10 +98,10 @@ func (w *worker) handleConfigMessage(sender *memberLink, reverse wire.SegmentLis
 	if chunk, data, ok := wire.ParseMessage[wire.ConfigChunk](encoded); ok {
 		exchange.HandleChunk(chunk, data)
 	} else if request, _, ok := wire.ParseMessage[wire.ConfigRequest](encoded); ok {
-		exchange.HandleRequest(request, func(document *transfer.Document) {
+		exchange.HandleRequest(request, func(answer spread.Answer) {
 			w.submitTask(func() {
-				for chunk, data := range document.SelectChunks(request.ChunkRequest) {
-					w.sendConfigMessage(sender, reverse, request.IsRetry, wire.ConfigChunk{PullID: request.PullID, ChunkHeader: chunk}, data)
+				for chunk, data := range answer.AllChunks {
+					w.sendConfigMessage(sender, reverse, request.IsRetry, chunk, data)
 				}
 			})
 		})

@@ -108,11 +108,11 @@ func (c *Config) ApplyUpdate(update *controlv1.SignedConfig) (*Config, error) {
 	return next, nil
 }
 
-// newTombstone reduces object to its revision, kind and name.
+// newTombstone reduces object to its revision, kind, name and tenant.
 func newTombstone(object *vasterlinev1.Object) *entry {
 	body := object.GetBody()
 	body.Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
-		if field.Name() != "name" {
+		if field.Name() != "name" && field.Name() != "tenant" {
 			body.Clear(field)
 		}
 		return true

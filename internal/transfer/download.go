@@ -15,10 +15,11 @@ type Download struct {
 	chunkInterval, retryInterval time.Duration
 
 	// document, size and chunks are set by the first chunk that arrives.
-	document      uint64
-	size          uint32
-	chunks        [][]byte
-	receivedCount int
+	document         uint64
+	size             uint32
+	chunks           [][]byte
+	receivedCount    int
+	maxReceivedIndex int
 	// nextIndex is the first chunk that has never been requested.
 	nextIndex int
 	// pending holds the requested chunks, oldest request first. Some may have arrived.
@@ -58,7 +59,17 @@ func (d *Download) GetNextRequestTime() time.Duration {
 	if d.nextIndex < d.countExpectedChunks() {
 		return d.nextRequestAt
 	}
-	return max(d.nextRequestAt, d.pending[0].retryAt)
+	return max(d.nextRequestAt, d.getRetryTime())
+}
+
+// getRetryTime returns when the oldest pending chunk counts as lost. While only earlier chunks arrive,
+// it is in the sender's queue, and a retry would lengthen that.
+func (d *Download) getRetryTime() time.Duration {
+	oldest := d.pending[0]
+	if oldest.index > d.maxReceivedIndex {
+		return max(oldest.retryAt, d.progressedAt+d.retryInterval)
+	}
+	return oldest.retryAt
 }
 
 // TakeRequest returns the request to send now, if one is due. The download must be incomplete.
@@ -66,7 +77,7 @@ func (d *Download) TakeRequest(now time.Duration) (request wire.ChunkRequest, is
 	if now < d.GetNextRequestTime() {
 		return request, false
 	}
-	isOverdue := func() bool { return len(d.pending) > 0 && now >= d.pending[0].retryAt }
+	isOverdue := func() bool { return len(d.pending) > 0 && now >= d.getRetryTime() }
 	first, count, isRetry := d.nextIndex, 0, isOverdue()
 	if isRetry {
 		first = d.pending[0].index
@@ -97,7 +108,7 @@ func (d *Download) AddChunk(now time.Duration, header wire.ChunkHeader, data []b
 		return false
 	}
 	d.chunks[index], d.progressedAt = append([]byte{}, data...), now
-	d.receivedCount++
+	d.receivedCount, d.maxReceivedIndex = d.receivedCount+1, max(d.maxReceivedIndex, index)
 	return true
 }
 

@@ -112,6 +112,8 @@ type ConfigRequest struct {
 // ConfigChunk precedes part of the answer to the ConfigRequest with the same PullID.
 type ConfigChunk struct {
 	PullID uint32
+	// IsBusy refuses the pull. The chunk still proves the version.
+	IsBusy bool
 	ChunkHeader
 }
 

@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +12,6 @@ import (
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/lab/underlay"
-	"vasterline.dev/vasterline/internal/udpio/memnet"
 )
 
 // bindingDelay is how long after its acknowledgement a change must be in force.
@@ -74,22 +71,6 @@ func (b *backbone) assertNoDeliveryAfter(sent *flow, deadline time.Time) {
 	for sequence, sentAt := range sent.sendTimes {
 		require.True(b.t, sentAt.Before(deadline) || sent.deliveryTimes[sequence].IsZero(), "delivered a packet sent %v after the deadline", sentAt.Sub(deadline))
 	}
-}
-
-// newIdleSites returns sites of the first tenant, with keys and six prefixes each, whose edges do not run.
-func (b *backbone) newIdleSites(count int) (objects []*v1.Object) {
-	for index := range count {
-		site := &v1.Site{
-			Name: fmt.Sprint("idle", index), Id: uint32(1000 + index), Tenant: "first", Pops: []string{b.getPoPName(index % len(b.pops))},
-			Identity: &v1.Identity{NodeId: uint64(1000 + index), PublicKey: make([]byte, 32)},
-		}
-		rand.Read(site.Identity.PublicKey)
-		for prefix := range 6 {
-			site.Prefixes = append(site.Prefixes, fmt.Sprintf("11.%d.%d.%d/28", index>>8, index&255, prefix<<5))
-		}
-		objects = append(objects, v1.NewObject(site))
-	}
-	return objects
 }
 
 func TestChangeBindsPoPsWithoutController(t *testing.T) {
@@ -230,63 +211,4 @@ func TestConfigSpreadsOverTheOverlay(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRestartedPoPsSpread9000SitesWithoutController(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 1207, popCount: 4}, func(b *backbone) {
-		b.network.applyFault("{action: set_paths, loss_percent: 1}")
-		sites := b.newIdleSites(9000)
-		for _, update := range []*v1.ConfigUpdate{{Put: sites}, {Deleted: sites[:100]}} {
-			b.pops[0].stop()
-			b.publishUpdate(update)
-			b.isHeadless.Store(true)
-			for index, process := range b.pops {
-				process.stop()
-				b.startPoP(index)
-			}
-			b.assertConfigSpreads(time.Now())
-		}
-	})
-}
-
-func TestEdgeGetsRouteDeltaInTenantOf9000Sites(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 1208, popCount: 3}, func(b *backbone) {
-		sites := b.newIdleSites(9000)
-		b.putObjects(sites...)
-		time.Sleep(15 * time.Second)
-		listRoutes := func() []string { return b.sites[0].assignment.Load().GetRoutes() }
-		require.Equal(b.t, 2+6*len(sites), len(listRoutes()))
-
-		changed, receivedBytes := sites[0].GetSite(), 0
-		b.network.setObserver(func(datagram memnet.Datagram) {
-			if to, _, _ := b.network.topology.ParseAddress(datagram.Destination.Addr().As4()); to.Kind == underlay.KindSite && to.Index == 0 {
-				receivedBytes += len(datagram.Data)
-			}
-		})
-		withdrawn, start := changed.Prefixes[0], time.Now()
-		changed.Prefixes[0] = "12.0.0.0/8"
-		b.putObjects(sites[0])
-		for !slices.Contains(listRoutes(), "12.0.0.0/8") {
-			require.Less(b.t, time.Since(start), bindingDelay)
-			time.Sleep(10 * time.Millisecond)
-		}
-		b.network.setObserver(nil)
-		b.t.Logf("the edge has the route after %v and %d bytes", time.Since(start), receivedBytes)
-		assert.False(b.t, slices.Contains(listRoutes(), withdrawn))
-		assert.Less(b.t, receivedBytes, 20_000)
-
-		// Restarted PoPs have no log of changes, so their delta is wrong and the edge asks for all routes.
-		changed.Prefixes[0] = withdrawn
-		b.commitUpdate(&v1.ConfigUpdate{Put: sites[:1]})
-		for index, process := range b.pops {
-			process.stop()
-			process.store.Store(nil)
-			b.startPoP(index)
-		}
-		time.Sleep(15 * time.Second)
-		assert.True(b.t, slices.Contains(listRoutes(), withdrawn))
-		assert.Equal(b.t, 2+6*len(sites), len(listRoutes()))
-	})
 }

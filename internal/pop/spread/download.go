@@ -37,7 +37,8 @@ type download struct {
 	// idleTimeout is how long no chunk may arrive before another peer is tried.
 	idleTimeout time.Duration
 	claimed     wire.ConfigVersion
-	isProven    bool
+	// changedTenants is nil until the signature has been verified.
+	changedTenants *tenantFilter
 }
 
 // downloadDocument returns nil and no error if the leader has meanwhile sent the claimed revision.
@@ -65,7 +66,7 @@ func (e *Exchange[Peer]) downloadDocument(ctx context.Context, from source[Peer]
 			}
 		case <-e.newClaims:
 			// A peer that keeps failing must not occupy the PoP while a reliable one is ahead.
-			if best, found := e.selectSource(); found && best.failureCount == 0 && from.failureCount > 0 && !d.isProven {
+			if best, found := e.selectSource(); found && best.failureCount == 0 && from.failureCount > 0 && d.changedTenants == nil {
 				return nil, errTimeout
 			}
 		case <-time.After(max(min(d.GetNextRequestTime(), deadline)-now, time.Millisecond)):
@@ -82,17 +83,20 @@ func (e *Exchange[Peer]) addChunk(d *download, chunk receivedChunk) error {
 		return nil
 	}
 	if chunk.Index == 0 {
-		header, _, err := decodeHeader(e.verifier, chunk.data)
+		header, changedTenants, err := decodeHeader(e.verifier, bytes.NewReader(chunk.data))
 		if err != nil {
 			return err
 		}
 		if signed := wire.NewConfigVersion(header); d.claimed.IsAfter(signed) {
 			return fmt.Errorf("the peer sent %v, but claimed %v", signed, d.claimed)
 		}
-		d.isProven, d.idleTimeout = true, 2*d.idleTimeout
+		d.changedTenants, d.idleTimeout = changedTenants, 2*d.idleTimeout
 	}
-	if d.isProven {
-		e.recordProof(d.claimed, d.startedAt)
+	if d.changedTenants != nil {
+		e.recordProof(d.claimed, d.changedTenants, d.startedAt)
+		if chunk.IsBusy {
+			return errBusy
+		}
 	}
 	return nil
 }

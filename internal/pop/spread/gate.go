@@ -26,6 +26,8 @@ const (
 // therefore closed before any code has noticed the pause.
 type gate struct {
 	openUntil atomic.Int64
+	// staleTenants is nil unless a download is overdue.
+	staleTenants atomic.Pointer[tenantFilter]
 
 	// Only the caller of PollGate uses the rest.
 	polledAt, nextPollAt time.Duration
@@ -36,6 +38,7 @@ type gate struct {
 // proof records that a peer has shown the signature of version, in a pull that began at startedAt.
 type proof struct {
 	version              wire.ConfigVersion
+	changedTenants       *tenantFilter
 	startedAt, expiresAt time.Duration
 }
 
@@ -67,7 +70,12 @@ func (e *Exchange[Peer]) PollGate(now time.Duration) time.Duration {
 	if g.isCatchingUp && !isStale {
 		g.isCatchingUp = now < g.catchUpStartedAt+catchUpTimeout && !e.isCurrent(now, held)
 	}
-	if g.isCatchingUp || isStale && now >= e.proof.startedAt+maxDelay {
+	if isStale && now >= e.proof.startedAt+maxDelay {
+		g.staleTenants.Store(e.proof.changedTenants)
+	} else {
+		g.staleTenants.Store(nil)
+	}
+	if g.isCatchingUp {
 		g.openUntil.Store(0)
 		g.nextPollAt = now + closedPollInterval
 	} else {
@@ -93,12 +101,12 @@ func (e *Exchange[Peer]) isCurrent(now time.Duration, held wire.ConfigVersion) b
 }
 
 // recordProof notes progress in a pull of version, whose signature has been verified.
-func (e *Exchange[Peer]) recordProof(version wire.ConfigVersion, pullStartedAt time.Duration) {
+func (e *Exchange[Peer]) recordProof(version wire.ConfigVersion, changedTenants *tenantFilter, pullStartedAt time.Duration) {
 	now := e.network.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.proof.showsStaleness(now, e.store.GetConfig().Version()) {
-		e.proof = proof{version: version, startedAt: pullStartedAt}
+		e.proof = proof{version: version, changedTenants: changedTenants, startedAt: pullStartedAt}
 	}
 	e.proof.expiresAt = now + proofLifetime
 }

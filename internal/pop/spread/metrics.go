@@ -22,7 +22,7 @@ func newMetrics() metrics {
 			Help: "Probes that claimed this PoP's revision with another digest.",
 		}),
 	}
-	for _, outcome := range []string{"ok", "timeout", "rejected"} {
+	for _, outcome := range []string{"ok", "busy", "timeout", "rejected"} {
 		m.pullCount.WithLabelValues(outcome)
 	}
 	return m
@@ -30,9 +30,12 @@ func newMetrics() metrics {
 
 func (m metrics) countPull(err error) {
 	outcome := "rejected"
-	if err == nil {
+	switch {
+	case err == nil:
 		outcome = "ok"
-	} else if errors.Is(err, errTimeout) {
+	case errors.Is(err, errBusy):
+		outcome = "busy"
+	case errors.Is(err, errTimeout):
 		outcome = "timeout"
 	}
 	m.pullCount.WithLabelValues(outcome).Inc()

@@ -19,6 +19,7 @@ const (
 	// A failed pull doubles the timeouts and the delay of the next from that peer, maxDoublings times.
 	failureDelay = 100 * time.Millisecond
 	maxDoublings = 3
+	busyDelay    = 300 * time.Millisecond
 	// refusalDelay follows a revision that the PoP cannot apply, which no other peer will change.
 	refusalDelay = time.Minute
 	// peerLifetime frees the state of removed peers.
@@ -27,6 +28,7 @@ const (
 
 var (
 	errTimeout = errors.New("the peer did not answer in time")
+	errBusy    = errors.New("the peer is serving other PoPs")
 	errRefused = errors.New("this PoP cannot apply the revision")
 )
 
@@ -58,7 +60,7 @@ func (e *Exchange[Peer]) pullRevisions(ctx context.Context) {
 		if errors.Is(err, errRefused) {
 			refusedUntil = e.network.Now() + refusalDelay
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && !errors.Is(err, errBusy) && ctx.Err() == nil {
 			errorLog.Do(func() {
 				e.logger.Warn("cannot get the configuration from a peer", "version", from.status.Version, "error", err)
 			})
@@ -110,6 +112,8 @@ func (e *Exchange[Peer]) recordOutcome(peer Peer, err error) {
 	case state == nil:
 	case err == nil:
 		state.failureCount = 0
+	case errors.Is(err, errBusy):
+		state.retryAt = e.network.Now() + busyDelay
 	default:
 		state.retryAt = e.network.Now() + failureDelay<<min(state.failureCount, maxDoublings)
 		state.failureCount++

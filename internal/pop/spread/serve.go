@@ -4,6 +4,7 @@ import (
 	"compress/flate"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,18 +25,33 @@ const (
 
 type receivedRequest struct {
 	wire.ConfigRequest
-	reply func(*transfer.Document)
+	reply func(Answer)
 }
 
-// HandleRequest does not block. Unless the request is dropped, another goroutine calls reply, which
-// sends the requested chunks of its argument.
-func (e *Exchange[Peer]) HandleRequest(request wire.ConfigRequest, reply func(*transfer.Document)) {
+// Answer is the reply to one request.
+type Answer struct {
+	document *transfer.Document
+	request  wire.ConfigRequest
+	isBusy   bool
+}
+
+// AllChunks iterates over the messages to send.
+func (a Answer) AllChunks(yield func(wire.ConfigChunk, []byte) bool) {
+	for header, data := range a.document.SelectChunks(a.request.ChunkRequest) {
+		if !yield(wire.ConfigChunk{PullID: a.request.PullID, IsBusy: a.isBusy, ChunkHeader: header}, data) {
+			return
+		}
+	}
+}
+
+// HandleRequest does not block. Unless the request is dropped, another goroutine calls reply.
+func (e *Exchange[Peer]) HandleRequest(request wire.ConfigRequest, reply func(Answer)) {
 	trySend(e.requests, receivedRequest{request, reply})
 }
 
 // serveRequests runs off the workers, because a snapshot takes tens of milliseconds to compress.
 func (e *Exchange[Peer]) serveRequests(ctx context.Context) {
-	var cache documentCache
+	cache, admitted := documentCache{}, backlog{}
 	limiter := rate.NewLimiter(serveChunksPerSecond, 2*transfer.MaxChunksPerRequest)
 	for {
 		select {
@@ -45,11 +61,37 @@ func (e *Exchange[Peer]) serveRequests(ctx context.Context) {
 			document, err := cache.findDocument(e.store.GetConfig(), request.ConfigRequest)
 			if err != nil {
 				e.logger.Error("cannot encode the configuration for a peer", "error", err)
-			} else if document != nil && limiter.WaitN(ctx, document.CountChunks(request.ChunkRequest)) == nil {
-				request.reply(document)
+			}
+			if document == nil {
+				continue
+			}
+			answer := Answer{document: document, request: request.ConfigRequest}
+			if answer.isBusy = request.Document == 0 && !admitted.admitPull(e.network.Now(), document); answer.isBusy {
+				answer.request.Count = 1
+			}
+			if limiter.WaitN(ctx, document.CountChunks(answer.request.ChunkRequest)) == nil {
+				request.reply(answer)
 			}
 		}
 	}
+}
+
+// backlog admits only as many long pulls as can run at full rate. Their PoPs then serve the others,
+// whereas equal shares for all would finish none until the end.
+type backlog struct{ endsAt time.Duration }
+
+func (b *backlog) admitPull(now time.Duration, document *transfer.Document) bool {
+	const maxBacklog = 100 * time.Millisecond
+	chunkCount := len(document.Data) / transfer.ChunkSize
+	if chunkCount < transfer.MaxChunksPerRequest {
+		return true
+	}
+	duration := time.Duration(chunkCount) * time.Second / serveChunksPerSecond
+	if b.endsAt-now > max(duration, maxBacklog) {
+		return false
+	}
+	b.endsAt = max(b.endsAt, now) + duration
+	return true
 }
 
 // documentCache lets a pull finish while later revisions arrive.

@@ -3,7 +3,6 @@ package spread
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/revision"
-	"vasterline.dev/vasterline/internal/transfer"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -78,10 +76,10 @@ func (p *testPoP) SendStatus(peer int) {
 func (p *testPoP) SendRequest(peer int, request wire.ConfigRequest) {
 	server := p.mesh.pops[peer]
 	server.deliverMessage(func() {
-		server.HandleRequest(request, func(document *transfer.Document) {
-			for header, data := range document.SelectChunks(request.ChunkRequest) {
+		server.HandleRequest(request, func(answer Answer) {
+			for chunk, data := range answer.AllChunks {
 				if limit := server.chunkLimit.Load(); server.sentChunkCount.Add(1) <= limit || limit == 0 {
-					p.deliverMessage(func() { p.HandleChunk(wire.ConfigChunk{PullID: request.PullID, ChunkHeader: header}, data) })
+					p.deliverMessage(func() { p.HandleChunk(chunk, data) })
 				}
 			}
 		})
@@ -93,7 +91,8 @@ func (p *testPoP) runWorker() {
 		for peer := range p.mesh.pops {
 			if p.isPaused.Load() {
 				break
-			} else if peer == p.index {
+			}
+			if peer == p.index {
 				p.PollGate(p.Now())
 			} else {
 				p.SendStatus(peer)
@@ -102,10 +101,10 @@ func (p *testPoP) runWorker() {
 	}
 }
 
-// measureClosedTime returns for how much of duration the gate is closed.
+// measureClosedTime returns for how much of duration the gate is closed to the tenant of addSites.
 func (p *testPoP) measureClosedTime(duration time.Duration) (closedTime time.Duration) {
 	for range duration.Milliseconds() {
-		if !p.IsOpen(p.Now()) {
+		if !p.IsOpen(p.Now()) || p.IsTenantStale("changed") {
 			closedTime += time.Millisecond
 		}
 		time.Sleep(time.Millisecond)
@@ -117,7 +116,7 @@ func (p *testPoP) measureClosedTime(duration time.Duration) (closedTime time.Dur
 func addSites(t *testing.T, authority *pki.Authority, base *revision.Config, siteCount int) *revision.Config {
 	update := &vasterlinev1.ConfigUpdate{Revision: base.Version().Revision + 1}
 	for range siteCount {
-		site := vasterlinev1.NewObject(&vasterlinev1.Site{Name: rand.Text(), Tenant: fmt.Sprint(rand.Text(), rand.Text(), rand.Text())})
+		site := vasterlinev1.NewObject(&vasterlinev1.Site{Name: rand.Text(), Tenant: "changed", Pops: []string{rand.Text(), rand.Text(), rand.Text()}})
 		site.Revision, update.Put = update.Revision, append(update.Put, site)
 	}
 	encoded, err := revision.EncodeUpdate(update)
@@ -209,12 +208,14 @@ func TestOnlyLongStallClosesGateAndLeaderOpensItEarly(t *testing.T) {
 	})
 }
 
-func TestSlowDownloadClosesGateUntilItEnds(t *testing.T) {
+func TestSlowDownloadStopsOnlyChangedTenants(t *testing.T) {
 	runMesh(t, func(t *testing.T, near, far, tested *testPoP) {
 		far.isPaused.Store(true)
 		near.receiveSites(30_000)
 		assert.Zero(t, tested.measureClosedTime(maxDelay))
 		assert.LessOrEqual(t, near.sentChunkCount.Load(), int64(pullChunksPerSecond))
+		time.Sleep(300 * time.Millisecond)
+		assert.True(t, tested.HasStaleTenants() && tested.IsOpen(tested.Now()) && !tested.IsTenantStale("other"))
 		assert.Greater(t, tested.measureClosedTime(4*time.Second), time.Second)
 		assert.Equal(t, near.GetStatus(), tested.GetStatus())
 		assert.True(t, tested.IsOpen(tested.Now()))
