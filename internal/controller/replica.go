@@ -76,8 +76,8 @@ func New(options Options) (*Replica, error) {
 	r.publisher = publisher.New(publisher.Options{
 		Authority: options.Credentials.Authority(),
 		Config:    r.machine,
-		FindPoP: func(nodeID uint64) wire.PoPID {
-			return r.machine.State().FindMemberByNodeID(nodeID).PoP
+		FindMember: func(nodeID uint64) wire.MemberID {
+			return r.machine.State().FindMemberByNodeID(nodeID)
 		},
 		Cluster: r.store,
 		Planner: r.planner,

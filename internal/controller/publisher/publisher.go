@@ -57,11 +57,11 @@ type Planner interface {
 type Options struct {
 	Authority *pki.Authority
 	Config    ConfigSource
-	// FindPoP returns the PoP whose current identity has nodeID, or 0.
-	FindPoP func(nodeID uint64) wire.PoPID
-	Cluster Cluster
-	Planner Planner
-	Logger  *slog.Logger
+	// FindMember returns the member of a PoP whose current identity has nodeID, or the zero value.
+	FindMember func(nodeID uint64) wire.MemberID
+	Cluster    Cluster
+	Planner    Planner
+	Logger     *slog.Logger
 }
 
 // Publisher serves the PoPs of one replica. It is a prometheus.Collector.

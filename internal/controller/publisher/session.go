@@ -40,6 +40,7 @@ type session struct {
 	conn   net.Conn
 	nodeID uint64
 	pop    wire.PoPID
+	member wire.MemberIndex
 	cancel context.CancelCauseFunc
 	closed <-chan struct{}
 	wake   chan struct{}
@@ -83,6 +84,7 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 		transport.Reject(conn, errNotEnrolled)
 		return
 	}
+	s.member = p.options.FindMember(nodeID).Index
 	defer p.registerSession(s)()
 	cause := transport.RunSession(ctx, conn, s.receiveMessages, s.sendUpdates)
 	p.options.Logger.Debug("PoP disconnected", "pop_id", s.pop, "cause", cause)
@@ -95,7 +97,7 @@ func (p *Publisher) waitForPoP(ctx context.Context, nodeID uint64) wire.PoPID {
 	defer cancel()
 	for {
 		changed := p.options.Config.Changed()
-		if pop := p.options.FindPoP(nodeID); pop != 0 {
+		if pop := p.options.FindMember(nodeID).PoP; pop != 0 {
 			return pop
 		}
 		select {
@@ -127,7 +129,7 @@ func (p *Publisher) disconnectRevokedPoPs() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for nodeID, s := range p.sessions {
-		if p.options.FindPoP(nodeID) != s.pop {
+		if p.options.FindMember(nodeID).PoP != s.pop {
 			s.cancel(errNotEnrolled)
 		}
 	}
@@ -165,7 +167,7 @@ func (s *session) receiveMessages(ctx context.Context) error {
 			s.handleTraceResult(result)
 		}
 		if report := message.GetReport(); report != nil && s.subscriber.Load() != nil {
-			report.Pop = uint32(s.pop)
+			report.Pop, report.Member = uint32(s.pop), uint32(s.member)
 			s.options.Planner.HandleReport(report)
 		}
 	}

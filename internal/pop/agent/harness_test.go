@@ -121,11 +121,11 @@ func (c *testCluster) CheckWitness(_ context.Context, witness store.Witness) err
 	return nil
 }
 
-func (c *testCluster) findPoP(nodeID uint64) wire.PoPID {
+func (c *testCluster) findMember(nodeID uint64) wire.MemberID {
 	if c.isRevoked[nodeID].Load() {
-		return 0
+		return wire.MemberID{}
 	}
-	return wire.PoPID(nodeID)
+	return wire.MemberID{PoP: wire.PoPID(nodeID)}
 }
 
 func (c *testCluster) openEndpoint(credentials *pki.Credentials) (endpoint *transport.Endpoint, addresses []string) {
@@ -176,7 +176,7 @@ func (c *testCluster) addReplica() *testReplica {
 	endpoint, addresses := c.openEndpoint(credentials)
 	replica := &testReplica{}
 	replica.Publisher = publisher.New(publisher.Options{
-		Authority: c.authority, Config: c, FindPoP: c.findPoP, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
+		Authority: c.authority, Config: c, FindMember: c.findMember, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
 	})
 	replica.stop = c.startProcess(endpoint, func(ctx context.Context) {
 		assert.NoError(c.t, replica.Serve(ctx, endpoint.Listen(transport.ProtocolPoP)))
