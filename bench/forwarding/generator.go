@@ -42,7 +42,7 @@ func newGenerator(ctx context.Context, settings *settings) (*generator, error) {
 	}
 	for index := range g.peers {
 		owner := g.shards[index%len(g.shards)]
-		g.peers[index] = newPeer(ctx, owner, index)
+		g.peers[index] = newPeer(ctx, owner, index, settings.memberCount)
 		owner.peers = append(owner.peers, g.peers[index])
 	}
 	random, totalWeight := rand.New(rand.NewPCG(settings.seed, 0)), 0.0

@@ -18,10 +18,12 @@ import (
 
 	"vasterline.dev/vasterline/bench/internal/harness"
 	"vasterline.dev/vasterline/internal/namespace"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 type settings struct {
 	coreCount, shardCount, burstLength int
+	memberCount, memberIndex           int
 	duration, wakeInterval             time.Duration
 	rates                              []float64
 	disableOffload, comparesUpdates    bool
@@ -35,7 +37,10 @@ func main() {
 		RunE: func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), &settings) },
 	}
 	flags := command.PersistentFlags()
-	flags.IntVar(&settings.coreCount, "cores", 1, "cores and workers of the PoP")
+	flags.IntVar(&settings.coreCount, "cores", 1, "cores and workers of each member of the PoP")
+	flags.IntVar(&settings.memberCount, "members", 1, "processes of the PoP")
+	flags.IntVar(&settings.memberIndex, "member", 0, "index of the tested process")
+	_ = flags.MarkHidden("member") // The flag exists.
 	flags.IntVar(&settings.shardCount, "generator-cores", 0, "cores of the generator (default: 4 per core of the PoP, or all that are left)")
 	flags.DurationVar(&settings.duration, "duration", 4*time.Second, "duration of each measurement")
 	flags.DurationVar(&settings.wakeInterval, "wake-interval", 0, "wake_interval of the PoP")
@@ -53,7 +58,7 @@ func main() {
 
 // benchmark is the tested PoP and its generator, in a network namespace of their own.
 type benchmark struct {
-	tested    *testedProcess
+	tested    testedMembers
 	generator *generator
 }
 
@@ -62,9 +67,13 @@ func runBenchmark(ctx context.Context, settings *settings) error {
 	if err != nil {
 		return err
 	}
-	settings.shardCount = cmp.Or(settings.shardCount, min(4*settings.coreCount, len(cores)-settings.coreCount))
-	if settings.coreCount < 1 || settings.shardCount < 1 || settings.coreCount+settings.shardCount > len(cores) {
-		return fmt.Errorf("--cores and --generator-cores must be at least 1, and at most %d together", len(cores))
+	if settings.memberCount < 1 || settings.memberCount > wire.MaxMembers {
+		return fmt.Errorf("--members must be between 1 and %d", wire.MaxMembers)
+	}
+	testedCoreCount := settings.memberCount * settings.coreCount
+	settings.shardCount = cmp.Or(settings.shardCount, min(4*testedCoreCount, len(cores)-testedCoreCount))
+	if settings.coreCount < 1 || settings.shardCount < 1 || testedCoreCount+settings.shardCount > len(cores) {
+		return fmt.Errorf("--cores and --generator-cores must be at least 1, and at most %d together for all members", len(cores))
 	}
 	if settings.burstLength < 1 {
 		return errors.New("--burst must be at least 1")
@@ -81,11 +90,11 @@ func runBenchmark(ctx context.Context, settings *settings) error {
 	var b benchmark
 	if err := namespace.Run(network.Path(), func() (err error) {
 		b.generator, err = newGenerator(ctx, settings)
-		return errors.Join(err, exec.Command("ip", "link", "set", "lo", "mtu", "1500", "up").Run(), harness.PinProcess(cores[settings.coreCount:]))
+		return errors.Join(err, exec.Command("ip", "link", "set", "lo", "mtu", "1500", "up").Run(), harness.PinProcess(cores[testedCoreCount:]))
 	}); err != nil {
 		return err
 	}
-	if b.tested, err = startTestedProcess(network.Path(), cores[:settings.coreCount], settings.shardCount); err != nil {
+	if b.tested, err = startTestedMembers(network.Path(), cores[:testedCoreCount], settings); err != nil {
 		return err
 	}
 	defer b.tested.Close()
@@ -134,12 +143,13 @@ func (b *benchmark) waitUntilConnected(ctx context.Context) error {
 		for provider := range providerCount {
 			connectedCount += totals.Metrics["vasterline_pop_paths "+getProviderName(provider)+" healthy"] / providerCount
 		}
-		if connectedCount == peerCount {
+		if connectedCount == float64(peerCount*len(b.tested)) {
+			b.balanceMembers()
 			b.generator.offerLoad(5e4, time.Second) // derives the keys and grows the buffers
 			return nil
 		}
 		if time.Since(start) > time.Minute {
-			return fmt.Errorf("only %.0f of %d peers have connected within a minute", connectedCount, peerCount)
+			return fmt.Errorf("only %.0f of %d peers have connected within a minute", connectedCount, peerCount*len(b.tested))
 		}
 	}
 	return ctx.Err()

@@ -11,6 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
@@ -25,15 +26,17 @@ type peer struct {
 	*mesh.Worker
 	eliminator redundancy.Eliminator
 	node       *mesh.Node
-	tested     *mesh.Peer
-	shard      *shard
-	index      int
+	// tested is indexed by member.
+	tested  []*mesh.Peer
+	members member.Group
+	shard   *shard
+	index   int
 	// pollAt is on the shard's clock.
 	pollAt  time.Duration
 	isWoken atomic.Bool
 }
 
-func newPeer(ctx context.Context, owner *shard, index int) *peer {
+func newPeer(ctx context.Context, owner *shard, index, memberCount int) *peer {
 	name, role := getSiteName(wire.SiteID(index-neighborCount+1)), mesh.RoleUplink
 	config := mesh.PeerConfig{Profile: link.Profile{ProbeInterval: providerCount * time.Second}, Providers: 1<<providerCount - 1}
 	if index < neighborCount {
@@ -43,7 +46,6 @@ func newPeer(ctx context.Context, owner *shard, index int) *peer {
 	p := &peer{shard: owner, index: index}
 	conn := &peerConn{peer: p, done: ctx.Done()}
 	for provider := range providerCount {
-		config.Addresses[provider] = mesh.Address{Remote: getTestedAddress(provider), LocalIndex: provider}
 		conn.addresses = append(conn.addresses, getPeerAddress(index, provider, len(owner.generator.shards)))
 	}
 	p.node = mesh.NewNode(mesh.Options{PrivateKey: getPrivateKey(name), Conns: []udpio.Conn{conn}, AdmitPeer: func(session.PublicKey, wire.Uplink) *mesh.Peer { return nil }})
@@ -52,8 +54,7 @@ func newPeer(ctx context.Context, owner *shard, index int) *peer {
 	} else {
 		p.Worker = p.node.AddWorker(struct{ mesh.Handler }{p}) // an edge is no BackboneHandler
 	}
-	p.tested = p.node.NewPeer(session.PublicKey(buildIdentity(getPoPName(testedPoP)).PublicKey), role, nil)
-	p.tested.Configure(&config)
+	p.connectMembers(memberCount, role, config)
 	return p
 }
 
@@ -64,6 +65,8 @@ func (p *peer) processMessages(messages []udpio.Message) {
 // queuePacket encodes the next packet of sent as an edge, an ingress PoP or a transit PoP would.
 func (p *peer) queuePacket(sent *flow, size int) {
 	trialID, sendTime := p.shard.trial.id, wire.NewTimestamp(p.shard.now)
+	sent.stamp.EgressMember = p.selectMember(sent)
+	tested := p.tested[sent.stamp.EgressMember]
 	if p.index >= neighborCount {
 		var treatment wire.Treatment
 		if sent.isVoice() {
@@ -71,18 +74,21 @@ func (p *peer) queuePacket(sent *flow, size int) {
 		}
 		packet := p.shard.packetBuffer[:size]
 		sent.writePacket(packet, trialID, sendTime)
-		p.SendPacket(p.tested, treatment, wire.Packet{Data: packet})
+		p.SendPacket(tested, treatment, wire.Packet{Data: packet})
 		return
 	}
+	if sent.sinkIndex < neighborCount {
+		sent.stamp.EgressMember = 0
+	}
 	encoded := sent.stamp.Encode(p.shard.packetBuffer[:])
-	hop := mesh.Hop{Peer: p.tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
+	hop := mesh.Hop{Peer: tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
 	value := p.BeginRecord(hop, wire.RecordRouted, len(encoded)+wire.DestinationSize+size+wire.TagSize)
 	header, payload := wire.RouteHeader(value[:copy(value, encoded)]), value[len(encoded):]
 	binary.BigEndian.PutUint32(payload, uint32(sent.source))
 	binary.BigEndian.PutUint32(payload[4:], uint32(sent.destination))
 	sent.writePacket(payload[wire.DestinationSize:][:size], trialID, sendTime)
 	// A transit PoP never reads the payload, so only one for the egress is sealed.
-	if keys := p.tested.CurrentSession(); sent.sinkIndex >= neighborCount {
+	if keys := tested.CurrentSession(); sent.sinkIndex >= neighborCount {
 		header.SetPayloadID(keys.NewPayloadID(p.Lane(hop.IsExpedited)))
 		p.EndSealedRecord(keys)
 	} else {
@@ -91,8 +97,10 @@ func (p *peer) queuePacket(sent *flow, size int) {
 }
 
 // HandleRecord implements mesh.Handler.
-func (p *peer) HandleRecord(_ *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
+func (p *peer) HandleRecord(sender *mesh.Peer, recordType wire.RecordType, value []byte) drop.Reason {
 	switch recordType {
+	case wire.RecordStatus:
+		p.handleStatus(sender, value)
 	case wire.RecordPacket:
 		if record, _ := wire.ParseAccessPacket(value); p.eliminator.AcceptTag(p.Now(), record.Tag) {
 			p.shard.checkPacket(p.index, record.Data)
@@ -118,7 +126,7 @@ func (p *peer) openPayload(header wire.RouteHeader, payload []byte) (plaintext [
 	if header.Segment(0).PoP() != testedPoP {
 		return payload[:len(payload)-wire.TagSize], true
 	}
-	keys := p.tested.FindSession(header.PayloadID().Key)
+	keys := p.tested[header.Ingress().Index].FindSession(header.PayloadID().Key)
 	if keys == nil {
 		return nil, false
 	}
@@ -128,17 +136,23 @@ func (p *peer) openPayload(header wire.RouteHeader, payload []byte) (plaintext [
 
 func (p *peer) answerProbe(request wire.RouteHeader, message []byte) {
 	probe, _, ok := wire.ParseMessage[wire.Probe](message)
-	keys := p.tested.CurrentSession()
+	tested := p.tested[request.Ingress().Index]
+	keys := tested.CurrentSession()
 	if !ok || keys == nil {
 		return
 	}
-	stamp := wire.Stamp{Segments: wire.NewSegmentList(request.Segment(1).PoP(), testedPoP), Kind: wire.PayloadReply, Service: wire.ServiceExpedited}
+	stamp := wire.Stamp{Segments: wire.NewSegmentList(request.Segment(1).PoP(), testedPoP), Kind: wire.PayloadReply, Service: wire.ServiceExpedited, EgressMember: request.Ingress().Index}
 	header := stamp.Encode(p.shard.packetBuffer[:])
 	value := wire.AppendMessage(header, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
 	value = value[:len(value)+wire.TagSize]
 	header.SetPayloadID(keys.NewPayloadID(p.Lane(true)))
 	keys.SealPayload(header, value[len(header):], new(session.Scratch))
-	p.SendControl(p.tested, wire.RecordRouted, value)
+	p.SendControl(tested, wire.RecordRouted, value)
+}
+
+// AppendStatus implements mesh.BackboneHandler.
+func (*peer) AppendStatus(buffer []byte, _ *mesh.Peer) []byte {
+	return wire.BackboneStatus{Reachable: wire.PoPSet{1 << testedPoP}}.Append(buffer)
 }
 
 // The other methods of mesh.BackboneHandler have nothing to do.
@@ -148,7 +162,6 @@ func (*peer) RecordSend(mesh.Hop, int) (uint32, bool)         { return 0, false 
 func (*peer) RecordReception(*mesh.Peer, link.Reception) bool { return false }
 func (*peer) HandleIdleSite(*mesh.Peer)                       {}
 func (*peer) RelayDatagram(*mesh.Peer, []byte)                {}
-func (*peer) AppendStatus(buffer []byte, _ *mesh.Peer) []byte { return buffer }
 func (*peer) FinishBatch() time.Duration                      { return link.Never }
 
 // peerConn sends on the socket of the peer's shard, and keeps the node's own loop idle.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -48,18 +49,18 @@ type statistics struct {
 // are on, and is answered with its statistics.
 func runTestedPoP(ctx context.Context, settings *settings) error {
 	options := pop.Options{
-		ID: testedPoP, PrivateKey: getPrivateKey(getPoPName(testedPoP)), Ports: map[string]netip.AddrPort{},
+		ID: testedPoP, Member: wire.MemberIndex(settings.memberIndex), PrivateKey: getPrivateKey(getMemberName(settings.memberIndex)), Ports: map[string]netip.AddrPort{},
 		WorkerCount: settings.coreCount, WakeInterval: settings.wakeInterval, DisableOffload: settings.disableOffload,
 		Listen: udpio.Listen, Logger: slog.New(slog.DiscardHandler),
 	}
 	for provider := range providerCount {
-		options.Ports[getProviderName(provider)] = getTestedAddress(provider)
+		options.Ports[getProviderName(provider)] = getTestedAddress(settings.memberIndex, provider)
 	}
 	node, err := pop.New(options)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(node.ApplyConfig(buildConfiguration(settings.shardCount)), node.InstallRoutes(buildRoutes(1))); err != nil {
+	if err := errors.Join(node.ApplyConfig(buildConfiguration(settings.shardCount, settings.memberCount)), node.InstallRoutes(buildRoutes(1))); err != nil {
 		return err
 	}
 	registry := prometheus.NewRegistry()
@@ -127,9 +128,9 @@ type testedProcess struct {
 	output  *json.Decoder
 }
 
-func startTestedProcess(namespacePath string, cores []string, shardCount int) (*testedProcess, error) {
+func startTestedProcess(namespacePath string, cores []string, extraFlags ...string) (*testedProcess, error) {
 	executable, err := os.Executable()
-	command := harness.NewPinnedCommand(cores, append(append([]string{executable, testedCommand}, os.Args[1:]...), fmt.Sprint("--generator-cores=", shardCount))...)
+	command := harness.NewPinnedCommand(cores, slices.Concat([]string{executable, testedCommand}, os.Args[1:], extraFlags)...)
 	command.Stderr = os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()

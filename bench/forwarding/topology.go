@@ -84,8 +84,8 @@ func getPeerAddress(peerIndex, provider, shardCount int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + provider), byte(peerIndex >> 8), byte(peerIndex)}), uint16(basePort+1+peerIndex%shardCount))
 }
 
-func getTestedAddress(provider int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(provider), 1}), basePort)
+func getTestedAddress(memberIndex, provider int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(provider), byte(1 + memberIndex)}), basePort)
 }
 
 func buildSite(id wire.SiteID) *vasterlinev1.Site {
@@ -116,7 +116,7 @@ func buildPolicy(tenant wire.TenantID) *vasterlinev1.Policy {
 	return policy
 }
 
-func buildConfiguration(shardCount int) *vasterlinev1.ConfigUpdate {
+func buildConfiguration(shardCount, memberCount int) *vasterlinev1.ConfigUpdate {
 	objects := []*vasterlinev1.Object{
 		vasterlinev1.NewObject(&vasterlinev1.Class{Name: "default", Id: uint32(defaultClass), Objective: vasterlinev1.Class_LATENCY, Priority: 2}),
 		vasterlinev1.NewObject(&vasterlinev1.Class{Name: "voice", Id: uint32(voiceClass), Objective: vasterlinev1.Class_LATENCY, Priority: 6}),
@@ -131,11 +131,14 @@ func buildConfiguration(shardCount int) *vasterlinev1.ConfigUpdate {
 	for id := testedPoP; id <= testedPoP+neighborCount; id++ {
 		pop := &vasterlinev1.Pop{Name: getPoPName(id), Id: uint32(id), Identity: buildIdentity(getPoPName(id))}
 		for provider := range providerCount {
-			address := getTestedAddress(provider)
+			address := getTestedAddress(0, provider)
 			if id != testedPoP {
 				address = getPeerAddress(getNeighborIndex(id), provider, shardCount)
 			}
 			pop.Ports = append(pop.Ports, &vasterlinev1.Port{Provider: getProviderName(provider), Address: address.String(), CapacityMbps: capacityMbps})
+		}
+		if id == testedPoP {
+			addMembers(pop, memberCount)
 		}
 		objects = append(objects, vasterlinev1.NewObject(pop))
 	}
