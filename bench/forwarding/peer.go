@@ -81,8 +81,7 @@ func (p *peer) queuePacket(sent *flow, size int) {
 		sent.stamp.EgressMember = 0
 	}
 	encoded := sent.stamp.Encode(p.shard.packetBuffer[:])
-	owner := p.members.GetView().SelectMember(uint32(sent.stamp.Segments[0].PoP()), 0)
-	hop := mesh.Hop{Peer: p.tested[owner], Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
+	hop := mesh.Hop{Peer: tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
 	value := p.BeginRecord(hop, wire.RecordRouted, len(encoded)+wire.DestinationSize+size+wire.TagSize)
 	header, payload := wire.RouteHeader(value[:copy(value, encoded)]), value[len(encoded):]
 	binary.BigEndian.PutUint32(payload, uint32(sent.source))

@@ -160,12 +160,12 @@ func (w *worker) beginRouted(stamp *wire.Stamp, payloadSize int) (header wire.Ro
 	var buffer [wire.MaxRouteHeaderSize]byte
 	stamp.IngressMember = w.node.self.Index
 	encoded := stamp.Encode(buffer[:])
-	next := w.selectOwnerLink(w.config.findNeighbor(stamp.Segments[1].PoP()), encoded)
+	next := selectNextLink(w.config.findNeighbor(stamp.Segments[1].PoP()), encoded)
 	if next == nil {
 		return nil, nil, drop.UnknownPoP
 	}
 	hop := w.selectHop(next, encoded)
-	if next.pop != &w.node.siblings && !w.admitsPacket(next, encoded, hop) {
+	if !w.admitsPacket(next, encoded, hop) {
 		return nil, nil, drop.UtilizationLimit
 	}
 	value := w.BeginRecord(hop, wire.RecordRouted, len(encoded)+payloadSize)

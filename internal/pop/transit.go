@@ -12,12 +12,8 @@ func (w *worker) handleRouted(sender *neighbor, value []byte) drop.Reason {
 	switch {
 	case !ok || len(payload) > wire.DestinationSize+wire.MaxTaggedPacketSize+wire.TagSize:
 		return drop.Malformed
-	case sender == &w.node.siblings:
-		return w.handleSiblingRouted(header, payload, value)
 	case !w.validateSegments(sender, header):
 		return drop.InvalidSegmentList
-	case header.Index() == header.SegmentCount()-1 && header.Egress().Index != w.node.self.Index:
-		return w.sendRouted(w.node.siblings.findLink(header.Egress().Index), header, value)
 	case header.Index() == header.SegmentCount()-1:
 		return w.terminateRoute(header, payload)
 	}
@@ -43,12 +39,12 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 	}
 	w.reportEgressMember(header, next)
 	header.AdvanceIndex()
-	nextLink := w.selectOwnerLink(next, header)
+	nextLink := selectNextLink(next, header)
 	if nextLink == nil {
 		return drop.UnknownPoP
 	}
 	hop := w.selectHop(nextLink, header)
-	if nextLink.pop == next && !w.admitsPacket(nextLink, header, hop) {
+	if !w.admitsPacket(nextLink, header, hop) {
 		return drop.UtilizationLimit
 	}
 	if header.Kind() == wire.PayloadPacket {
