@@ -66,7 +66,7 @@ func newEdgeCommand() *cobra.Command {
 			return nil
 		})
 	return newCommandGroup("edge", "Join and run the agent at a customer site",
-		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge), guard, erase)
+		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge), newEdgeStatusCommand(), guard, erase)
 }
 
 // newEdgeHostCommand returns a command that acts on this host's edge, without the controller.

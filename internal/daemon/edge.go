@@ -127,14 +127,19 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		installer.submitAssignment(assignment)
 		forwarder, err := edge.New(edge.Options{
 			PrivateKey: noiseKey, Assignment: assignment, OnAssignment: installer.submitAssignment, FetchRoutes: true,
-			Queues: device.Queues(), Uplinks: listUplinks(config), SocketMark: hostroute.TunnelMark,
+			Queues: device.Queues(), Uplinks: listUplinks(config), ChangesPorts: true, SocketMark: hostroute.TunnelMark,
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})
 		if err != nil {
 			return err
 		}
 		p.registry.MustRegister(forwarder)
-		return p.runNode(ctx, routedEdge{forwarder, reconciler}, installer.installAssignments, func(ctx context.Context) { reconciler.Run(ctx, p.logger) })
+		routed := routedEdge{forwarder, reconciler}
+		return p.runNode(ctx, routed, installer.installAssignments,
+			func(ctx context.Context) { reconciler.Run(ctx, p.logger) },
+			func(ctx context.Context) {
+				p.serveStatus(ctx, func() EdgeStatus { return routed.getStatus(config.Uplinks) })
+			})
 	})
 }
 

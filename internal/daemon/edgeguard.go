@@ -39,7 +39,7 @@ func EraseEdge(output io.Writer, configPath string, config *nodeconfig.Edge) err
 		return err
 	}
 	for _, directory := range []string{config.DataDirectory, config.CredentialsDirectory} {
-		for _, name := range []string{assignmentFile, knownPrefixesFile, pki.NoiseKeyFile} {
+		for _, name := range []string{assignmentFile, knownPrefixesFile, statusSocketFile, pki.NoiseKeyFile} {
 			if err := removeIfPresent(filepath.Join(directory, name)); err != nil {
 				return err
 			}

@@ -29,6 +29,7 @@ type receiver struct {
 	pops []*popLink
 	// unconfirmed is the PoP that becomes active at its next answer, or nil.
 	unconfirmed *popLink
+	portTimers  [wire.MaxUplinks]portTimer
 }
 
 // HandleRecord implements mesh.Handler.
@@ -43,6 +44,8 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
 			sender.statusAt = r.Now()
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
+			sender.peers.RankPeers()
+			r.sendPendingReport(sender)
 			r.selectPoP()
 			return drop.None
 		}
@@ -80,7 +83,7 @@ func (r *receiver) writePacket(packet []byte) {
 // HandleLinkChange implements mesh.Handler.
 func (r *receiver) HandleLinkChange(peer *mesh.Peer) {
 	changed := peer.Owner.(*popLink)
-	changed.peers.RankPeers()
+	r.handleUplinkChange(changed)
 	r.checkMembers(changed, changed.members.SetState(changed.memberIndex, member.GradeLink(changed.getPeer().Selection())))
 	r.selectPoP()
 }
@@ -97,5 +100,5 @@ func (r *receiver) FinishBatch() time.Duration {
 		r.node.receivedCount.Add(r.writtenCount)
 		r.writtenCount = 0
 	}
-	return min(r.retirePoPs(), r.requestChunks())
+	return min(r.retirePoPs(), r.requestChunks(), r.changePorts())
 }

@@ -25,7 +25,8 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 		} else {
 			group.ForgetMember(listed.Index)
 			for index, configured := range r.node.options.Uplinks {
-				assigned.peers.AddPeer(r.node.mesh.NewUplinkPeer(listed.PublicKey, wire.Uplink{Index: uint8(index), IsMetered: configured.IsMetered}, mesh.RoleUplink, assigned))
+				uplink := wire.Uplink{Index: uint8(index), IsMetered: configured.IsMetered, HasSiblings: len(r.node.options.Uplinks) > 1}
+				assigned.peers.AddPeer(r.node.mesh.NewUplinkPeer(listed.PublicKey, uplink, mesh.RoleUplink, assigned))
 			}
 			assigned.id, assigned.name, assigned.memberIndex = endpoint.GetId(), endpoint.GetName(), listed.Index
 			if listed.Index > 0 {

@@ -36,6 +36,9 @@ type Options struct {
 	Queues []tun.Queue
 	// Uplinks defaults to one zero Uplink.
 	Uplinks []Uplink
+	// ChangesPorts lets a link that stays down change its source port. Listen then gets each uplink
+	// twice, and its Conn must be a udpio.Rebinder.
+	ChangesPorts bool
 	// SocketMark is udpio.Options.Mark.
 	SocketMark     uint32
 	WakeInterval   time.Duration
@@ -55,6 +58,8 @@ type Node struct {
 	senders []*sender
 	// active is the PoP that outbound packets go to. Inbound packets are accepted from every PoP.
 	active atomic.Pointer[popLink]
+	// publishedPoPs is a copy of receiver.pops for other goroutines.
+	publishedPoPs atomic.Pointer[[]*popLink]
 	// standby takes the flows that active has diverted. It may be nil.
 	standby atomic.Pointer[popLink]
 	// secondMember is another member of the active PoP, for the second copy of a packet. It may be nil.
@@ -77,7 +82,10 @@ func New(options Options) (*Node, error) {
 	if len(options.Uplinks) == 0 {
 		options.Uplinks = []Uplink{{}}
 	}
-	conn, err := listenOnUplinks(options.Listen, options.Uplinks,
+	if len(options.Uplinks) > wire.MaxUplinks {
+		return nil, fmt.Errorf("uplink count %d is over %d", len(options.Uplinks), wire.MaxUplinks)
+	}
+	conn, err := listenOnUplinks(options.Listen, options.listSockets(),
 		udpio.Options{Mark: options.SocketMark, WakeInterval: options.WakeInterval, DisableOffload: options.DisableOffload})
 	if err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ const (
 	// preferredProbeInterval bounds how long an idle site takes to notice a NAT rebind or a restart.
 	preferredProbeInterval = time.Second
 	standbyProbeInterval   = 5 * time.Second
+	// meteredProbeInterval applies to a metered uplink that is not needed.
+	meteredProbeInterval = 20 * time.Second
 	// waitingProbeInterval applies to a PoP that is not ready.
 	waitingProbeInterval = 500 * time.Millisecond
 )
@@ -37,20 +39,16 @@ type popLink struct {
 	// retireAt is link.Never while the PoP is in the assignment.
 	retireAt time.Duration
 	download download
+
+	workingUplinks wire.UplinkBitmap
+	// pendingReportCount is how often workingUplinks has yet to be sent to the PoP.
+	pendingReportCount int
+	needsMeteredUplink bool
+	usesSpareSocket    [wire.MaxUplinks]bool
 }
 
 // getPeer returns the peer on the best uplink.
 func (p *popLink) getPeer() *mesh.Peer { return p.peers.GetBestPeer() }
-
-func (p *popLink) configurePeers() {
-	for _, peer := range p.peers.ListPeers() {
-		config := p.config
-		for provider := range config.Addresses {
-			config.Addresses[provider].LocalIndex = int(peer.Uplink().Index)
-		}
-		peer.Configure(&config)
-	}
-}
 
 // computeScore ranks the PoP. Greater is better.
 func (p *popLink) computeScore() int {
@@ -113,9 +111,11 @@ func (r *receiver) selectPoP() {
 		} else if current.id == r.pops[0].id && r.isHome(current) || current == best || r.Now() < r.moveEndsAt {
 			interval = preferredProbeInterval
 		}
-		if interval *= time.Duration(current.config.Providers.Len()); interval != current.config.Profile.ProbeInterval {
-			current.config.Profile.ProbeInterval = interval
-			current.configurePeers()
+		interval *= time.Duration(current.config.Providers.Len())
+		needsMeteredUplink := current.getPeer().Uplink().IsMetered || current.workingUplinks == 0
+		if interval != current.config.Profile.ProbeInterval || needsMeteredUplink != current.needsMeteredUplink {
+			current.config.Profile.ProbeInterval, current.needsMeteredUplink = interval, needsMeteredUplink
+			r.configurePeers(current)
 		}
 	}
 }
@@ -140,6 +140,7 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 		}
 	}
 	r.pops = append(r.pops, previous...)
+	r.node.publishedPoPs.Store(new(slices.Clone(r.pops)))
 	r.selectPoP()
 }
 
@@ -157,6 +158,7 @@ func (r *receiver) retirePoPs() time.Duration {
 		return true
 	})
 	if len(r.pops) != previousCount {
+		r.node.publishedPoPs.Store(new(slices.Clone(r.pops)))
 		r.selectPoP()
 	}
 	return next

@@ -15,9 +15,9 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 		if second := s.node.secondMember.Load(); second != nil && treatment&wire.TreatmentDuplicated != 0 {
 			s.TagPacket(&packet)
 			packet.Tag.IsDivergent = true
-			s.SendPacket(second.getPeer(), treatment|wire.TreatmentSecondCopy, packet)
+			s.SendOnUplinks(&second.peers, treatment|wire.TreatmentSecondCopy, packet)
 		}
-		s.SendPacket(active.getPeer(), treatment, packet)
+		s.SendOnUplinks(&active.peers, treatment, packet)
 		return
 	}
 	if standby := s.node.standby.Load(); standby != nil && standby != active && standby.getPeer().Selection().State() > health.Suspect {
@@ -28,7 +28,7 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 		}
 		s.TagPacket(&packet)
 		packet.Tag.IsDivergent = true
-		s.SendPacket(standby.getPeer(), standbyTreatment, packet)
+		s.SendOnUplinks(&standby.peers, standbyTreatment, packet)
 	}
-	s.SendPacket(active.getPeer(), treatment, packet)
+	s.SendOnUplinks(&active.peers, treatment, packet)
 }

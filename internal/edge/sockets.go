@@ -1,11 +1,10 @@
 package edge
 
 import (
-	"fmt"
 	"net/netip"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/udpio"
-	"vasterline.dev/vasterline/internal/wire"
 )
 
 // Uplink is one Internet connection. The zero value follows the host's routes from an ephemeral port.
@@ -18,11 +17,19 @@ type Uplink struct {
 	IsMetered bool
 }
 
+// listSockets adds a spare socket for each uplink, so that one link can change its port while the others keep theirs.
+func (o *Options) listSockets() []Uplink {
+	sockets := slices.Clone(o.Uplinks)
+	for _, spare := range o.Uplinks {
+		if spare.Address = netip.AddrPortFrom(spare.Address.Addr(), 0); o.ChangesPorts {
+			sockets = append(sockets, spare)
+		}
+	}
+	return sockets
+}
+
 // listenOnUplinks returns one Conn, whose address indexes are those of uplinks.
 func listenOnUplinks(listen udpio.ListenFunc, uplinks []Uplink, options udpio.Options) (udpio.Conn, error) {
-	if len(uplinks) > wire.MaxUplinks {
-		return nil, fmt.Errorf("uplink count %d is over %d", len(uplinks), wire.MaxUplinks)
-	}
 	options.WorkerCount, options.AllowsMissing = 1, true
 	for _, uplink := range uplinks {
 		options.Addresses, options.Interfaces = append(options.Addresses, uplink.Address), append(options.Interfaces, uplink.Interface)

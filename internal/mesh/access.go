@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -10,25 +11,55 @@ func (w *Worker) TagPacket(packet *wire.Packet) { w.sequencer.TagPacket(packet) 
 // CountHedgedPacket counts a packet that is replicated because its route or PoP is in doubt.
 func (w *Worker) CountHedgedPacket() { w.node.hedgeCount.Add(1) }
 
-// SendPacket queues a customer packet on an access link, in either direction. It takes two providers
+// SendPacket queues a customer packet on one access link, in either direction. It takes two providers
 // if its class has two copies, or if it is expedited and the best provider is in doubt.
 func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Packet) {
 	selection, record := peer.Selection(), wire.AccessPacket{Treatment: treatment, Packet: packet}
-	hop := Hop{
-		Peer:        peer,
-		Provider:    selection.SelectProvider(wire.AnyProvider, 0),
-		IsExpedited: treatment&wire.TreatmentExpedited != 0,
-		IsTraffic:   true,
-	}
-	if treatment&wire.TreatmentDuplicated != 0 || hop.IsExpedited && selection.IsInDoubt() {
+	hasCopy := treatment&wire.TreatmentDuplicated != 0 || treatment&wire.TreatmentExpedited != 0 && selection.IsInDoubt()
+	if hasCopy {
 		w.TagPacket(&record.Packet)
-		w.writePacket(hop, &record)
-		hop.Provider = selection.SelectProvider(wire.AnyProvider, 1)
 	}
-	w.writePacket(hop, &record)
+	w.writePacket(peer, selection.SelectProvider(wire.AnyProvider, 0), &record)
+	if hasCopy {
+		w.writePacket(peer, selection.SelectProvider(wire.AnyProvider, 1), &record)
+	}
 }
 
-func (w *Worker) writePacket(hop Hop, record *wire.AccessPacket) {
+// SendOnUplinks queues a customer packet between an edge and a PoP. An expedited packet takes the best
+// uplink, and other flows share all. A second uplink gets a copy if the class has two, or if the
+// packet is expedited and an acknowledgement on the best uplink is overdue.
+func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, packet wire.Packet) {
+	ranking := uplinks.ranking.Load()
+	first, second := ranking.peers[0], ranking.secondPeer
+	if first.uplink.HasSiblings && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 {
+		first, second = uplinks.selectBulkPeer(w.now, ranking, packet.Data), nil
+	}
+	selection := first.Selection()
+	isOverdue := selection.IsInDoubt() || selection.IsUnresponsive()
+	if second == nil || !isOverdue && (treatment&wire.TreatmentDuplicated == 0 || second.uplink.IsMetered) {
+		w.SendPacket(first, treatment, packet)
+		return
+	}
+	w.TagPacket(&packet)
+	record, provider := wire.AccessPacket{Treatment: treatment, Packet: packet}, selection.SelectProvider(wire.AnyProvider, 0)
+	w.writePacket(first, provider, &record)
+	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record)
+}
+
+// selectOtherProvider returns a provider other than avoided if one works, so that two copies share neither uplink nor provider.
+func selectOtherProvider(selection link.Selection, avoided wire.ProviderID) wire.ProviderID {
+	best, alternative := selection.SelectProvider(wire.AnyProvider, 0), selection.SelectProvider(wire.AnyProvider, 1)
+	switch {
+	case best != avoided:
+		return best
+	case selection.IsHeldDown(alternative):
+		return alternative
+	}
+	return selection.SelectProvider(alternative, 0)
+}
+
+func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket) {
+	hop := Hop{Peer: peer, Provider: provider, IsExpedited: record.Treatment&wire.TreatmentExpedited != 0, IsTraffic: true}
 	record.Encode(w.BeginRecord(hop, wire.RecordPacket, record.Size()))
 	w.EndRecord()
 }

@@ -181,6 +181,7 @@ func (w *Worker) runBatch(r *runner, isAlone, mayWait bool) error {
 	if w.runner = nil; !isAlone {
 		w.runner = r
 	}
+	w.now = w.node.Now()
 	p.source.HandleBatch(r.index)
 	p.handling.unlock()
 

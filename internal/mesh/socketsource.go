@@ -65,7 +65,6 @@ func (s *socketSource) PrepareBatch(bufferIndex int) {
 
 func (s *socketSource) HandleBatch(bufferIndex int) {
 	if batch := &s.batches[bufferIndex]; batch.isDecoded {
-		s.worker.now = s.worker.node.Now()
 		s.wakeAt, batch.isDecoded = s.worker.processDecodedBatch(batch.messages, &batch.decoder, batch.receivedAt), false
 	} else {
 		s.wakeAt = s.worker.ProcessBatch(batch.messages)

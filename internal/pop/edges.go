@@ -3,6 +3,7 @@ package pop
 import (
 	"slices"
 
+	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
@@ -32,6 +33,20 @@ func (s *attachedSite) rankUplinks() {
 	for index := range s.edges {
 		s.edges[index].RankPeers()
 	}
+}
+
+// handleEdgeStatus checks the uplinks that the sender's edge has lost, before a packet is lost on them.
+func (s *attachedSite) handleEdgeStatus(sender *mesh.Peer, value []byte) drop.Reason {
+	status, ok := wire.ParseEdgeStatus(value)
+	if !ok {
+		return drop.Malformed
+	}
+	for index := range s.edges {
+		if slices.Contains(s.edges[index].ListPeers(), sender) {
+			s.edges[index].CheckUplinks(^status.WorkingUplinks)
+		}
+	}
+	return drop.None
 }
 
 // admitUplink accepts the edge of any site, not only of those assigned here: an edge that was

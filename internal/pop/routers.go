@@ -107,7 +107,7 @@ func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, pa
 	if site.tunnel != nil {
 		return w.sendRouterPacket(site, packet.Data)
 	}
-	w.SendPacket(site.getPeer(), treatment, packet)
+	w.SendOnUplinks(site.getActiveEdge(), treatment, packet)
 	return drop.None
 }
 

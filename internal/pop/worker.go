@@ -100,6 +100,8 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 			return w.handleSitePacket(sender, value)
 		case wire.RecordMessage:
 			return w.handleAssignmentRequest(sender, peer, value)
+		case wire.RecordStatus:
+			return sender.handleEdgeStatus(peer, value)
 		}
 	}
 	return drop.WrongRole
@@ -147,6 +149,7 @@ func (w *worker) HandleIdleSite(peer *mesh.Peer) {
 func (w *worker) AppendStatus(buffer []byte, peer *mesh.Peer) []byte {
 	if site, ok := peer.Owner.(*attachedSite); ok {
 		w.config = w.node.snapshot.Load()
+		site.rankUplinks()
 		return w.buildAccessStatus(site).Append(buffer)
 	}
 	return w.node.appendBackboneStatus(buffer, peer.Owner.(*memberLink))

@@ -7,7 +7,7 @@ const (
 	MaxUplinks = 4
 )
 
-const uplinkMeteredFlag = 0x80
+const uplinkMeteredFlag, uplinkSiblingsFlag = 0x80, 0x40
 
 // Uplink identifies one Internet connection of an edge in a handshake. Between PoPs it is the zero value.
 type Uplink struct {
@@ -15,17 +15,45 @@ type Uplink struct {
 	Index uint8
 	// IsMetered marks a backup, which carries customer packets only while no other uplink works.
 	IsMetered bool
+	// HasSiblings means that the edge has other uplinks, which may connect later.
+	HasSiblings bool
 }
 
 // Encode is the inverse of ParseUplink.
 func (u Uplink) Encode() byte {
+	encoded := u.Index
 	if u.IsMetered {
-		return u.Index | uplinkMeteredFlag
+		encoded |= uplinkMeteredFlag
 	}
-	return u.Index
+	if u.HasSiblings {
+		encoded |= uplinkSiblingsFlag
+	}
+	return encoded
 }
 
 // ParseUplink ignores reserved bits.
 func ParseUplink(encoded byte) Uplink {
-	return Uplink{Index: encoded % MaxUplinks, IsMetered: encoded&uplinkMeteredFlag != 0}
+	return Uplink{Index: encoded % MaxUplinks, IsMetered: encoded&uplinkMeteredFlag != 0, HasSiblings: encoded&uplinkSiblingsFlag != 0}
+}
+
+// UplinkBitmap has one bit per Uplink.Index.
+type UplinkBitmap uint8
+
+// Contains reports whether the bit of index is set.
+func (b UplinkBitmap) Contains(index uint8) bool { return b>>index&1 != 0 }
+
+// EdgeStatus is the value of a RecordStatus from an edge, which sends it when an uplink has failed.
+type EdgeStatus struct {
+	WorkingUplinks UplinkBitmap
+}
+
+// Append appends the encoding of s to buffer.
+func (s EdgeStatus) Append(buffer []byte) []byte { return append(buffer, byte(s.WorkingUplinks)) }
+
+// ParseEdgeStatus is the inverse of Append.
+func ParseEdgeStatus(value []byte) (EdgeStatus, bool) {
+	if len(value) == 0 {
+		return EdgeStatus{}, false
+	}
+	return EdgeStatus{UplinkBitmap(value[0])}, true
 }

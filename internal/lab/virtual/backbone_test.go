@@ -101,6 +101,9 @@ type backboneOptions struct {
 	workerCount         int
 	// pathMbps and portMbps, if set, are declared and enforced.
 	pathMbps, portMbps float64
+	// uplinkCount is per site. With hasMeteredBackup, all but the first are metered.
+	uplinkCount      int
+	hasMeteredBackup bool
 	// initialFaults are in effect before any node starts.
 	initialFaults []string
 	// wrapTime, if set, is how long after its start each node's wire.Timestamp wraps.
@@ -116,6 +119,7 @@ func runBackbone(t *testing.T, options backboneOptions, test func(*backbone)) {
 	description.Seed, description.Sites.Count, description.Sites.Tenants = options.seed, max(options.siteCount, options.popCount), 1
 	description.Underlay.PoPs, description.Underlay.PathsFile = options.popCount, options.pathsFile
 	description.Underlay.PathCapacityMbps, description.Underlay.PortCapacityMbps = cmp.Or(options.pathMbps, 100), cmp.Or(options.portMbps, 1000)
+	description.Sites.Uplinks = max(options.uplinkCount, 1)
 	topology, err := underlay.Build(description)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
@@ -356,7 +360,7 @@ func (b *backbone) startEdge(index int) {
 	var err error
 	process.node, err = edge.New(edge.Options{
 		PrivateKey: process.privateKey, Assignment: assignment, OnAssignment: process.assignment.Store, FetchRoutes: index == 0,
-		Queues: []tun.Queue{process.queue}, Uplinks: []edge.Uplink{{Address: addressPlan.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, 0)}},
+		Queues: []tun.Queue{process.queue}, Uplinks: b.listUplinks(index),
 		Listen: b.wrapBusyListen(len(b.pops)+index%edgeProcessCount, false), Environment: b.newEnvironment(), Logger: logger,
 	})
 	require.NoError(b.t, err)

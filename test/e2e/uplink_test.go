@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const masqueradeRule = `nft 'table ip nat { chain out { type nat hook postrouting priority srcnat; oifname wan masquerade; }; }'`
+
+const bothUplinksCarryBulk = `west +isp1 .*bulk .*\nwest +isp2 .*bulk `
+
+// addISP connects the new interface ispN of edge to the underlay through a new router, whose interface lan faces edge.
+func (c *cluster) addISP(edge host, number int) host {
+	router := c.addUnderlayHost(fmt.Sprint("isp", number))
+	router.addLink("lan up", edge)
+	router.requireScript("ip address add 192.168.%d.1/24 dev lan; echo 1 > /proc/sys/net/ipv4/ip_forward", number)
+	edge.requireScript(`echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter; ip link set wan name isp%[1]d up
+		ip address add 192.168.%[1]d.2/24 dev isp%[1]d; ip route add default via 192.168.%[1]d.1 metric %[1]d`, number)
+	return router
+}
+
+// startEdgeWithUplinks starts red-1 on a host whose interfaces isp1 and isp2 do not exist yet.
+func (c *cluster) startEdgeWithUplinks() host {
+	edge := c.addSiteHost("red-1")
+	c.enrollNode(edge, "edge", "red-1", "join --uplink isp1 --uplink isp2 "+c.requireCLI("token join site red-1"))
+	edge.requireScript("ip link delete wan")
+	return edge
+}
+
+func (c *cluster) waitForEdgeStatus(edge host, pattern string) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		output, _ := c.runEdgeCommand(edge, "red-1", "status")
+		assert.Regexp(t, pattern, output)
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestUplinksAppearShareFlowsAndFail(t *testing.T) {
+	c := startCluster(t, "nft")
+	edge, remote := c.startEdgeWithUplinks(), c.startEdge("red-2")
+	c.waitForEdgeStatus(edge, `(?s)west +isp1 +down [^\n]*no such device.*the edge is not ready`)
+	routers := []host{c.addISP(edge, 1), c.addISP(edge, 2)}
+	routers[0].requireScript(masqueradeRule)
+	// The second router tracks the edge's flows before it has its NAT rule, and so never translates them.
+	routers[1].requireScript(`nft 'table ip nat { chain out { type nat hook postrouting priority srcnat; oifname none masquerade; }; }'
+		for port in 11 12 21 22; do nft add rule nat out ip daddr 192.0.2.$port counter; done`)
+	routers[1].waitUntil(`! nft list ruleset | grep -q "packets 0"`)
+	c.waitForEdgeStatus(edge, `west +isp1 +healthy +calls,bulk .*\nwest +isp2 +down .*no answer to the handshake`)
+	routers[1].requireScript(masqueradeRule)
+	c.waitForEdgeStatus(edge, bothUplinksCarryBulk)
+
+	for range 4 {
+		requireDownload(edge, remote, "10.2.0.1")
+	}
+	output, err := c.runEdgeCommand(edge, "red-1", "status -o json")
+	require.NoError(t, err, output)
+	var status struct {
+		Links []struct {
+			ReceivedBytes int `json:"received_bytes"`
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(output), &status))
+	assert.Greater(t, min(status.Links[0].ReceivedBytes, status.Links[1].ReceivedBytes), 1<<20)
+
+	routers[0].requireScript("echo 0 > /proc/sys/net/ipv4/ip_forward")
+	c.waitForEdgeStatus(edge, `west +isp1 +down .*probes are not answered\nwest +isp2 .*calls,bulk`)
+	for range 2 {
+		requireDownload(edge, remote, "10.2.0.1")
+	}
+	c.stopNode("red-1")
+	c.waitForEdgeStatus(edge, "no edge is running")
+}
