@@ -74,6 +74,7 @@ func (t *Tracker) failRoute(now time.Duration, route *Target, failedHop hop) {
 		route.failedHop = failedHop
 		route.health.ForgetFlaps()
 	}
+	route.failedEpoch = route.epoch
 	route.health.RecordFault(now, health.TimedOut)
 	if t.lowerGrade(now, route, NewGrade(health.TimedOut)) {
 		t.startProbing(now, route)

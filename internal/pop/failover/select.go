@@ -126,10 +126,20 @@ func (s *selector) selectCandidate(best Candidate, excluded wire.SegmentList) Ca
 }
 
 func (s *selector) evaluatePlanned(list wire.SegmentList, service wire.Service) Candidate {
+	s.releaseReplannedRoute(s.getRouteTarget(list.RemoveProviders()))
 	planned := s.evaluateList(list)
 	planned.rank = planned.Rank(service)
 	s.confirmCandidate(planned)
 	return planned
+}
+
+// releaseReplannedRoute ends the hold-down of a route that a later epoch plans again, if a link has failed
+// it. The controller knows that link's own hold-down. It does not know this one, so it would plan no substitute.
+func (s *selector) releaseReplannedRoute(planned *Target) {
+	if grade := planned.Grade(); grade.Fault == health.HeldDown && planned.failedHop != (hop{}) && planned.failedEpoch != s.table.Epoch {
+		planned.resetHealth(s.now)
+		s.setGrade(planned, Grade{health.NoFault, grade.Doubt})
+	}
 }
 
 func (s *selector) evaluateList(list wire.SegmentList) Candidate {

@@ -33,10 +33,10 @@ type Target struct {
 	// roundTrip is 0 until the first reply.
 	roundTrip time.Duration
 
-	// Only a route has these. epoch is the last one that needed it.
-	epoch     wire.Epoch
-	failedHop hop
-	health    health.Health
+	// Only a route has these. epoch is the last one that needed it, and failedEpoch that at its last failure.
+	epoch, failedEpoch wire.Epoch
+	failedHop          hop
+	health             health.Health
 }
 
 type hop struct{ from, to wire.PoPID }
@@ -48,6 +48,11 @@ func (t *Target) Grade() Grade {
 }
 
 func (t *Target) storeGrade(grade Grade) { t.grade.Store(uint32(grade.Fault) | uint32(grade.Doubt)<<8) }
+
+func (t *Target) resetHealth(now time.Duration) {
+	t.health = health.Health{}
+	t.health.RecordRecovery(now, now, 0)
+}
 
 func (t *Target) isSite() bool { return t.request.Probe.Site != 0 }
 
@@ -80,7 +85,7 @@ func (t *Tracker) addTarget(now time.Duration, request ProbeRequest, grade Grade
 	request.Probe.ID = t.lastID
 	added := &Target{request: request}
 	added.storeGrade(grade)
-	added.health.RecordRecovery(now, now, 0)
+	added.resetHealth(now)
 	added.neededAt.Store(int64(now))
 	added.nextProbeAt.Store(int64(now - time.Duration(t.lastID%16)*sparseProbeDelay/16)) // spreads the first probes
 	t.targets[t.lastID] = added

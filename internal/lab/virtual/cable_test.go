@@ -1,0 +1,51 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/lab/scenario"
+)
+
+func TestCallsFindADetourAfterACableCut(t *testing.T) {
+	for cable, isHeadless := range map[string]bool{"red-sea": false, "atlantic-north": true} {
+		t.Run(cable, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 46, popCount: 20}, func(b *backbone) {
+				for source := range b.pops {
+					b.startFlow(voice, source, (source+1)%len(b.pops))
+					b.startFlow(trafficKind{trading.dscp, voice.interval, trading.packetSize}, source, (source+3)%len(b.pops))
+				}
+				time.Sleep(2 * time.Second)
+				b.isHeadless.Store(isHeadless)
+				outcomes := observeFlows(b.flows, 4*time.Second, func() { b.network.applyFault("{action: cut_cable, cable: " + cable + "}") })
+				b.assertMaxGap(outcomes, 600*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestCallsLeaveAPoPWithoutABackboneBeforeItsLinksAreDown(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 47, popCount: 6}, func(b *backbone) {
+		outcomes := observeFlows(b.startMesh(voice), 2*time.Second, func() { b.network.applyFault("{action: set_paths, from: lhr, down: true}") })
+		b.assertMaxGap(outcomes, 350*time.Millisecond)
+	})
+}
+
+// The restart clears the flap of the link from nrt to iad, but not that of the route from sin over it.
+func TestCallReturnsToAPlannedRouteThatHasFailedTwice(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Parse("flaps", []byte(`
+duration: 17s
+underlay: {pops: 15}
+sites: {count: 15, tenants: 1}
+traffic: [{name: calls, class: voice, flows: 1, from: sin, to: iad, packets_per_second: 50}]
+events:
+- {at: 1s, for: 3s, action: kill, pop: iad}
+- {at: 8s, for: 1.93s, action: cut_cable, cable: pacific-north}`))
+	require.NoError(t, err)
+	playScenario(t, description)
+}
