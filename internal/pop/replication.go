@@ -108,6 +108,10 @@ func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *c
 	return best
 }
 
+// speculativeClass is not expedited, so a search starts no fast failure detection on the many paths that it
+// tries, and an overloaded PoP drops it before any call.
+var speculativeClass = policy.Class{Service: wire.ServiceStandard, Copies: 1}
+
 // searchDetours takes one step in the search for a route to the destination site, if one is needed. An
 // expedited packet is copied to the detours, which saves its call the round trip of their probes.
 func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
@@ -127,11 +131,13 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 				break
 			}
 			if isNew {
-				w.sendProbe(detour.Segments, wire.ServiceExpedited, detour.Probe)
+				w.sendProbe(detour.Segments, speculativeClass.Service, detour.Probe)
 			}
 			if hasCopies {
 				w.tagCopies(packet, first, egress)
-				w.sendCopy(egress, detour.Segments, 1, packet)
+				speculative := *packet
+				speculative.class = &speculativeClass
+				w.sendCopy(egress, detour.Segments, 1, &speculative)
 			}
 		}
 		return
