@@ -23,3 +23,10 @@ To sweep: `go test ./internal/solver -run Properties -first-seed N -seed-count 1
 
 The medians of the five LP ratios are unchanged at 97.7 to 99.9%. Four alternating runs of the 120-PoP solve after a provider outage, on four
 cores: 56 to 83 ms before, 54 to 71 ms after.
+
+## What remains
+
+Of 32,000 seeds that were not used for any fix, 4 fail. In each, the latency classes alone exceed the planned capacity:
+
+- 201644 and 223643: every path out of the ingress or into the egress is full, degraded ones too. The demand is capped, as designed, and the property has no such case.
+- 208003 and 225039: the second solve moves flows. In the first, the capped result makes the full demand fit. The other was not traced.

@@ -52,8 +52,8 @@ type Aggregate struct {
 
 // Demand is the traffic offered to an aggregate, before any limit.
 type Demand struct {
-	RateBps   float64
-	FlowCount int
+	RateBps, PacketsPerSecond float64
+	FlowCount                 int
 }
 
 // Routes is one immutable set of an aggregate's routes.
@@ -174,7 +174,7 @@ func (r *Routes) AdmitPacket(now time.Duration, worker *Worker, packet Packet) D
 		// The flow's route is missing from r only if another worker has just replaced r.
 		*slot, index = f, max(r.findIndex(f.route.Load()), 0)
 	}
-	f.byteCount.Add(uint64(packet.WireBytes))
+	f.counter.Add(packetUnit + uint64(packet.WireBytes))
 	if f.lastPacketAt.Load() != int64(now) {
 		f.lastPacketAt.Store(int64(now))
 	}
@@ -231,7 +231,7 @@ func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flo
 	f := a.flowsByKey[key]
 	if f == nil {
 		a.flowCounts[key.tenant]++
-		f = &flow{flowKey: key, rateBps: a.meanFlowBps, measuredBytes: uint64(firstBytes), measuredAt: now}
+		f = &flow{flowKey: key, rateBps: a.meanFlowBps, measuredCounter: packetUnit + uint64(firstBytes), measuredAt: now}
 		if f.rateBps == 0 { // All flows return at once after a drain, so too low a rate overfills the first route.
 			const callPacketsPerSecond = 50
 			f.rateBps = max(initialRateBps, 8*callPacketsPerSecond*float64(firstBytes))
@@ -266,6 +266,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 		}
 		if f.measureRate(now); f.isMeasured && f.rateBps > 0 {
 			a.demand.RateBps += f.rateBps
+			a.demand.PacketsPerSecond += f.rateBps * f.packetsPerBit
 			a.demand.FlowCount++
 		}
 		return false

@@ -20,6 +20,8 @@ const (
 	flowTimeout = 5 * time.Second
 	// minRateInterval keeps a flow's first burst from passing for its rate.
 	minRateInterval = 60 * time.Millisecond
+	// packetUnit exceeds the bytes of a flow between two measurements.
+	packetUnit = 1 << 38
 )
 
 type flowKey struct {
@@ -35,9 +37,10 @@ func (k flowKey) getSharedKey() flowKey { return flowKey{k.tenant, k.label % sha
 type flow struct {
 	flowKey
 	// aggregate is nil once the flow has expired.
-	aggregate    atomic.Pointer[Aggregate]
-	route        atomic.Pointer[routeState]
-	byteCount    atomic.Uint64
+	aggregate atomic.Pointer[Aggregate]
+	route     atomic.Pointer[routeState]
+	// counter holds the bytes, and packetUnit for each packet, so that one addition counts both.
+	counter      atomic.Uint64
 	lastPacketAt atomic.Int64
 	// share drains at the rate that the flow is entitled to while its route is full.
 	share Bucket
@@ -47,9 +50,10 @@ type flow struct {
 
 	// These are guarded by Aggregate.mutex.
 	rateBps, shareBps float64
+	packetsPerBit     float64
 	isMeasured        bool
-	measuredBytes     uint64
-	// measuredAt is the time of the last packet in measuredBytes, and interval the time since the
+	measuredCounter   uint64
+	// measuredAt is the time of the last packet in measuredCounter, and interval the time since the
 	// one of the previous measurement.
 	measuredAt, interval time.Duration
 }
@@ -66,7 +70,7 @@ func (f *flow) takeShare(now time.Duration, wireBytes int) bool {
 // measureRate divides by the time between packets instead of a fixed interval, so the rate of a
 // periodic flow is exact however slow it is.
 func (f *flow) measureRate(now time.Duration) {
-	byteCount, lastPacketAt := f.byteCount.Load(), time.Duration(f.lastPacketAt.Load())
+	counter, lastPacketAt := f.counter.Load(), time.Duration(f.lastPacketAt.Load())
 	elapsed := lastPacketAt - f.measuredAt
 	if elapsed < minRateInterval {
 		if now-lastPacketAt > max(minSilence, 3*(f.interval-UpdateInterval/2)) {
@@ -74,7 +78,9 @@ func (f *flow) measureRate(now time.Duration) {
 		}
 		return
 	}
-	sampleBps := 8 * float64(byteCount-f.measuredBytes) / elapsed.Seconds()
+	packetCount, bitCount := float64((counter-f.measuredCounter)/packetUnit), 8*float64((counter-f.measuredCounter)%packetUnit)
+	f.packetsPerBit = packetCount / max(bitCount, 1)
+	sampleBps := bitCount / elapsed.Seconds()
 	const stepFraction, smoothing = 0.25, 0.25
 	switch {
 	case !f.isMeasured || f.rateBps == 0:
@@ -84,7 +90,7 @@ func (f *flow) measureRate(now time.Duration) {
 	default:
 		f.rateBps += smoothing * (sampleBps - f.rateBps)
 	}
-	f.isMeasured, f.measuredBytes, f.measuredAt, f.interval = true, byteCount, lastPacketAt, elapsed
+	f.isMeasured, f.measuredCounter, f.measuredAt, f.interval = true, counter, lastPacketAt, elapsed
 }
 
 // Worker caches flows for one goroutine, so that a packet of a known flow takes no lock.

@@ -38,14 +38,19 @@ func (r *resource) reserveRate(rateBps float64) {
 // network is a graph with the load placed on it so far.
 type network struct {
 	*graph
-	// resources holds the paths by PathIndex, then the outbound ports, then the inbound ports.
-	resources                     []resource
-	outboundOffset, inboundOffset int
+	// resources holds the paths by PathIndex, then the outbound ports, the inbound ports and any hosts.
+	resources                                 []resource
+	outboundOffset, inboundOffset, hostOffset int
+	hostScope                                 hostScope
+	hostPacketBits                            float64
 }
 
 func newNetwork(topology *Topology) *network {
 	pathCount, portCount := len(topology.Paths), len(topology.PoPs)*topology.ProviderCount
-	n := &network{newGraph(topology), make([]resource, pathCount+2*portCount), pathCount, pathCount + portCount}
+	n := &network{
+		graph: newGraph(topology), resources: make([]resource, pathCount+2*portCount, pathCount+2*portCount+len(topology.PoPs)),
+		outboundOffset: pathCount, inboundOffset: pathCount + portCount, hostOffset: pathCount + 2*portCount,
+	}
 	for index, path := range n.Paths {
 		n.resources[index] = newResource(path.CapacityBps, pathControlBps)
 	}
@@ -92,7 +97,9 @@ func (n *network) reserveSlack() {
 }
 
 func (n *network) clone() *network {
-	return &network{n.graph, slices.Clone(n.resources), n.outboundOffset, n.inboundOffset}
+	cloned := *n
+	cloned.resources = slices.Clone(n.resources)
+	return &cloned
 }
 
 func (n *network) getOutboundIndex(pop, provider int) int {
@@ -108,9 +115,13 @@ func (n *network) getHopResources(from, to, provider int) [3]int {
 }
 
 func (n *network) getHopSpareBps(from, to, provider int, utilization float64) float64 {
-	return min(n.resources[n.PathIndex(from, to, provider)].getSpareBps(utilization),
+	spareBps := min(n.resources[n.PathIndex(from, to, provider)].getSpareBps(utilization),
 		n.resources[n.getOutboundIndex(from, provider)].getSpareBps(utilization),
 		n.resources[n.getInboundIndex(to, provider)].getSpareBps(utilization))
+	if n.hostScope == allHosts {
+		return min(spareBps, n.getHostSpareBps(from, utilization), n.getHostSpareBps(to, utilization))
+	}
+	return spareBps
 }
 
 // routeSpareBps returns the rate that list can add before a resource reaches utilization.
@@ -120,13 +131,16 @@ func (n *network) routeSpareBps(list *hopList, utilization float64) float64 {
 		from, to, provider := list.getHop(index)
 		spareBps = min(spareBps, n.getHopSpareBps(from, to, provider, utilization))
 	}
+	for _, pop := range n.listLimitingPoPs(list) {
+		spareBps = min(spareBps, n.getHostSpareBps(int(pop), utilization))
+	}
 	return max(spareBps, 0)
 }
 
-// routeCapacityBps returns the capacity of the smallest resource of list.
+// routeCapacityBps returns the capacity of the smallest path or port of list.
 func (n *network) routeCapacityBps(list *hopList) float64 {
 	capacityBps := math.MaxFloat64
-	n.visitResources(list, func(index int) { capacityBps = min(capacityBps, n.resources[index].capacityBps) })
+	n.visitLinks(list, func(index int) { capacityBps = min(capacityBps, n.resources[index].capacityBps) })
 	return capacityBps
 }
 
@@ -136,6 +150,13 @@ func (n *network) addLoad(list *hopList, rateBps float64) {
 }
 
 func (n *network) visitResources(list *hopList, visit func(index int)) {
+	n.visitLinks(list, visit)
+	for _, pop := range n.listLimitingPoPs(list) {
+		visit(n.hostOffset + int(pop))
+	}
+}
+
+func (n *network) visitLinks(list *hopList, visit func(index int)) {
 	for hopIndex := range list.hopCount {
 		for _, index := range n.getHopResources(list.getHop(hopIndex)) {
 			visit(index)

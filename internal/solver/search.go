@@ -115,6 +115,9 @@ func (s *searcher) completeRoute(prefix *label, q *query, best *label) {
 // selectProvider returns the cheapest path of a hop that q allows, or infiniteCost.
 func (n *network) selectProvider(from, to int, q *query) (bestProvider int, bestCost cost) {
 	bestCost = infiniteCost
+	if n.hostScope == transitHosts && to != q.target && q.spareBps > max(n.getHostSpareBps(to, q.utilization), 0) {
+		return 0, bestCost
+	}
 	for provider, pathCost := range n.pathCosts[n.PathIndex(from, to, 0):][:n.ProviderCount] {
 		if pathCost < bestCost && q.excludedProviders>>provider&1 == 0 &&
 			(q.spareBps <= 0 || n.getHopSpareBps(from, to, provider, q.utilization) >= q.spareBps) {

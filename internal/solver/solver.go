@@ -19,6 +19,8 @@ type Class struct {
 	// IsBulk selects the most spare bandwidth instead of the lowest delay.
 	IsBulk       bool
 	HasTwoCopies bool
+	// PacketBytes is the mean size on the wire, or 0 if that is unknown.
+	PacketBytes float64
 }
 
 // Demand is the traffic of one class between two PoPs.
@@ -75,7 +77,7 @@ func newSolution(input Input) *solution {
 	s.pairs = make([]pair, s.popCount*s.popCount)
 	s.previousEntries = make([]*route.Entry, len(s.pairs)*len(s.classes))
 	s.placements = make([]*placement, len(s.previousEntries))
-	s.bulkRouteCounts = make([]int32, len(s.resources))
+	s.bulkRouteCounts = make([]int32, s.hostOffset+s.popCount)
 	for _, pop := range s.PoPs {
 		if !pop.Drained {
 			s.transitPoPs = append(s.transitPoPs, pop.ID)
@@ -95,6 +97,7 @@ func (s *solution) placeClasses() (isOverloaded bool) {
 	byPriority := slices.Clone(s.classes)
 	slices.SortStableFunc(byPriority, func(left, right Class) int { return cmp.Compare(right.Priority, left.Priority) })
 	s.withoutBulk = s.network
+	s.addHosts()
 	for index, class := range byPriority {
 		if class.IsBulk && s.withoutBulk == s.network {
 			s.withoutBulk = s.clone()
@@ -208,6 +211,7 @@ func countRounds(placements []*placement) int {
 }
 
 func (s *solution) placeClass(class Class) (isOverloaded bool) {
+	s.scaleHosts(class)
 	search, placements := newSearcher(s.network), s.listPlacements(class)
 	if class.IsBulk {
 		search.placeBulkClass(placements)

@@ -51,7 +51,9 @@ type PoP struct {
 	// Headless marks a PoP that cannot receive routes. The load of its previous table is counted,
 	// and it gets no new table.
 	Headless bool
-	Ports    [wire.MaxProviders]Port
+	// MaxPacketsPerSecond is what its hosts can forward in all, or 0 for no limit.
+	MaxPacketsPerSecond float64
+	Ports               [wire.MaxProviders]Port
 }
 
 // Topology is the measured network.

@@ -160,6 +160,8 @@ func (l *leader) solve(now time.Time) {
 		Demands:  make(map[wire.PoPID][]solver.Demand, len(l.ingresses)),
 		Previous: l.tables,
 	}
+	l.updatePacketSizes()
+	l.setPacketRateLimits(input.Topology)
 	for id, state := range l.ingresses {
 		input.Demands[id] = state.demands.listDemands()
 	}

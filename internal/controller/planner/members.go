@@ -72,6 +72,7 @@ func addReport(total, other ReceivedReport) {
 		func(demand *controlv1.Demand) uint64 { return uint64(demand.Egress)<<32 | uint64(demand.Class) },
 		func(sum, demand *controlv1.Demand) {
 			sum.OfferedBps += demand.OfferedBps
+			sum.PacketsPerSecond += demand.PacketsPerSecond
 			sum.FlowCount += demand.FlowCount
 		})
 }

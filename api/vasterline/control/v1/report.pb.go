@@ -586,9 +586,10 @@ type Demand struct {
 	// Includes the overlay, UDP and IP headers.
 	OfferedBps uint64 `protobuf:"varint,3,opt,name=offered_bps,json=offeredBps,proto3" json:"offered_bps,omitempty"`
 	// A flow is never split, so a demand can use at most this many routes.
-	FlowCount     uint32 `protobuf:"varint,4,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlowCount        uint32 `protobuf:"varint,4,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
+	PacketsPerSecond uint32 `protobuf:"varint,5,opt,name=packets_per_second,json=packetsPerSecond,proto3" json:"packets_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
@@ -649,6 +650,13 @@ func (x *Demand) GetFlowCount() uint32 {
 	return 0
 }
 
+func (x *Demand) GetPacketsPerSecond() uint32 {
+	if x != nil {
+		return x.PacketsPerSecond
+	}
+	return 0
+}
+
 var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
@@ -700,14 +708,15 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\bsent_bps\x18\x03 \x01(\x04R\asentBps\x12!\n" +
 	"\freceived_bps\x18\x04 \x01(\x04R\vreceivedBps\x12C\n" +
 	"\x1emeasured_outbound_capacity_bps\x18\x05 \x01(\x04R\x1bmeasuredOutboundCapacityBps\x12A\n" +
-	"\x1dmeasured_inbound_capacity_bps\x18\x06 \x01(\x04R\x1ameasuredInboundCapacityBps\"v\n" +
+	"\x1dmeasured_inbound_capacity_bps\x18\x06 \x01(\x04R\x1ameasuredInboundCapacityBps\"\xa4\x01\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06egress\x18\x01 \x01(\rR\x06egress\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1f\n" +
 	"\voffered_bps\x18\x03 \x01(\x04R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCount*d\n" +
+	"flow_count\x18\x04 \x01(\rR\tflowCount\x12,\n" +
+	"\x12packets_per_second\x18\x05 \x01(\rR\x10packetsPerSecond*d\n" +
 	"\tPathState\x12\x13\n" +
 	"\x0fPATH_STATE_DOWN\x10\x00\x12\x17\n" +
 	"\x13PATH_STATE_DEGRADED\x10\x01\x12\x11\n" +
