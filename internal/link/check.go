@@ -1,27 +1,35 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	// The rounds of a check start checkInterval apart and back off. So do the retries of a path
-	// that has gone down, from retryInterval.
-	checkInterval = 10 * time.Millisecond
-	retryInterval = 25 * time.Millisecond
+	// The rounds of a check, and the retries of a path that has gone down, back off from
+	// checkInterval, or from SlowTick on a link that is not active, to maxRetryInterval.
+	checkInterval    = 10 * time.Millisecond
+	maxRetryInterval = time.Second
 	// A stalled node must read the checks of all its peers when it resumes.
 	unansweredCheckInterval = 100 * time.Millisecond
+	// A check that the scheduler has refused for maxCheckWait rises to scheduler.Liveness. Detecting a
+	// failure takes up to five such waits, which leaves it under 3 s.
+	maxCheckWait = 400 * time.Millisecond
 )
 
-// check collects the evidence for a verdict, for as long as an urgent acknowledgement is overdue.
+// check collects the evidence of a failure, for as long as an urgent acknowledgement is overdue.
 type check struct {
 	overdue                ProviderSet
 	startedAt, lastRoundAt time.Duration
-	// isUnanswered means that two providers are overdue and none acknowledges. isSilent follows after a timeout.
-	isUnanswered, isSilent bool
+	// roundTrip is the least of all paths at startedAt, before a stall can inflate it.
+	roundTrip time.Duration
+	// isUnanswered means that two providers are overdue and none acknowledges. isUnresponsive follows after a timeout.
+	isUnanswered, isUnresponsive bool
 }
 
 // CheckPaths probes every path now. Those that do not answer go down. Poll must follow.
@@ -34,17 +42,26 @@ func (l *Link) CheckPaths() {
 // updateCheck acts on overdue acknowledgements and returns the next deadline.
 func (l *Link) updateCheck(now time.Duration) time.Duration {
 	next, wasRunning := Never, l.check.overdue != 0
-	l.check.overdue, l.check.isUnanswered, l.check.isSilent = 0, false, false
+	l.check.overdue, l.check.isUnanswered, l.check.isUnresponsive = 0, false, false
 	for _, current := range l.paths {
 		next = min(next, l.expireExpectations(now, current))
-		l.checkSilence(now, current)
+		l.checkOverdueProbe(now, current)
 	}
 	if l.check.overdue != 0 {
 		if !wasRunning {
-			l.check.startedAt, l.check.lastRoundAt = now, now
+			l.check.startedAt, l.check.lastRoundAt, l.check.roundTrip = now, now, Never
+			for _, current := range l.paths {
+				if current.isAlive() {
+					l.check.roundTrip = min(l.check.roundTrip, current.delay.roundTrip)
+				}
+			}
 			l.CheckPaths()
 		}
-		next = min(next, l.judgePeer(now))
+		next = min(next, l.detectPeerFailure(now))
+	} else if wasRunning {
+		for _, current := range l.paths {
+			current.liveness.cancelRefusedProbes()
+		}
 	}
 	// A deadline between readAt and now waits for the next batch.
 	return max(next, now+1)
@@ -65,10 +82,10 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 	case !isOverdue:
 	case l.isPortDown(current):
 		// Checking each path of a failed port would cause a burst of probes across the whole backbone.
-		l.failPath(now, now, current, 0)
+		l.failPath(now, now, current, health.TimedOut, 0)
 	case isUrgent:
 		l.check.overdue.Add(current.provider)
-		l.monitor.reportOverdue(now, current.provider, l)
+		l.pool.reportOverdue(now, current.provider, l)
 	case current.awaitsAnswer():
 		// The probe for an earlier expectation is still under way.
 	case now-l.lastTrafficAt > time.Second:
@@ -83,20 +100,27 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 	return next
 }
 
-// checkSilence probes a backbone path once when the peer's scheduled probe on it is overdue. Most
+// checkOverdueProbe probes a backbone path once when the peer's scheduled probe on it is overdue. Most
 // failures affect both directions, and this shows one a round trip before an acknowledgement is missed.
-func (l *Link) checkSilence(now time.Duration, current *path) {
-	state, receivedAt := &current.liveness, current.inbound.lastReceivedAt
-	nextProbe := expectation{dueAt: receivedAt + BackboneProbeInterval}
-	if l.profile.Backbone && state.silentSince != receivedAt && l.getDeadline(nextProbe) <= l.readAt && l.delivers(current) {
-		state.silentSince, state.needsProbe, state.lastProbeAt = receivedAt, true, now
+func (l *Link) checkOverdueProbe(now time.Duration, current *path) {
+	state, arrivedAt := &current.liveness, current.inbound.lastArrivalAt
+	overdueAt := arrivedAt + l.peerProbeInterval + normalMargin + l.peerSchedulingDelay
+	if l.isPeerProbing() && state.overdueSince != arrivedAt && overdueAt <= l.readAt && l.delivers(current) {
+		state.overdueSince, state.needsProbe, state.lastProbeAt = arrivedAt, true, now
 	}
+}
+
+func (l *Link) getMinCheckInterval(now time.Duration) time.Duration {
+	if l.isActive(now) {
+		return checkInterval
+	}
+	return SlowTick
 }
 
 // planCheck probes the overdue paths, and one other for the peer to compare them with.
 func (l *Link) planCheck(now time.Duration, actions *Actions) {
 	state := &l.check
-	interval := min(max(checkInterval, (state.lastRoundAt-state.startedAt)/2), BackboneProbeInterval)
+	interval := min(max(l.getMinCheckInterval(now), (state.lastRoundAt-state.startedAt)/2), maxRetryInterval)
 	if state.isUnanswered {
 		interval = max(interval, unansweredCheckInterval)
 	}
@@ -117,26 +141,63 @@ func (l *Link) planCheck(now time.Duration, actions *Actions) {
 	}
 }
 
-// planRetry sends the probes that a check or a verdict has asked for.
+// planCheckProbes sends the probes that a check has asked for.
+func (l *Link) planCheckProbes(now time.Duration, current *path, actions *Actions) {
+	state := &current.liveness
+	if !state.needsProbe && state.burstLength == 0 {
+		l.planRetry(now, current, actions)
+		return
+	}
+	priority, count := scheduler.Detection, state.burstLength
+	if state.refusedSince != 0 && now-state.refusedSince >= maxCheckWait {
+		priority = scheduler.Liveness
+	} else if l.isActive(now) || l.hasTraffic(now) {
+		priority = scheduler.Repair
+	}
+	if state.needsProbe {
+		count++
+	}
+	if !l.admitProbes(now, priority, count) {
+		state.refusedSince = cmp.Or(state.refusedSince, now)
+		actions.retryLater(max(now, state.refusedSince+maxCheckWait-SlowTick/2))
+		return
+	}
+	if state.needsProbe {
+		state.lastProbeAt = now
+		l.requestAck(now, current, wire.AckImmediate, actions)
+	}
+	if state.burstLength > 0 {
+		actions.addBurst(current.provider, state.burstLength, wire.AckImmediate)
+		state.expectations = append(state.expectations, expectation{sentAt: now, dueAt: now + current.delay.roundTrip, urgentCount: state.burstLength})
+	}
+	state.needsProbe, state.burstLength, state.refusedSince = false, 0, 0
+}
+
+// cancelRefusedProbes follows an acknowledgement that has answered their question.
+func (s *liveness) cancelRefusedProbes() {
+	if s.refusedSince != 0 {
+		s.needsProbe, s.burstLength, s.refusedSince = false, 0, 0
+	}
+}
+
+// planRetry probes a path that is down: at first in case the alarm is false, and then if its scheduled
+// probes are too rare to show its return. The link's phase is the jitter.
 func (l *Link) planRetry(now time.Duration, current *path, actions *Actions) {
 	state := &current.liveness
-	if now < state.retryUntil && actions.isDue(now, state.lastProbeAt, max(retryInterval, state.lastProbeAt-state.downAt)) {
-		state.needsProbe = true
+	if current.isAlive() {
+		return
 	}
-	switch {
-	case !state.needsProbe:
-	case l.isVerdictWaiting(now, current) || l.admitCheckProbe(now):
-		state.needsProbe, state.lastProbeAt = false, now
-		l.requestAck(now, current, wire.AckImmediate, actions)
-	case l.lacksCheckProbe(current):
-		actions.pollBy(l.lastAckAt + maxStall)
-	default:
-		state.needsProbe = false
+	if now >= state.nextRetryAt {
+		if state.nextRetryAt != 0 && l.admitProbes(now, scheduler.Detection, 1) {
+			l.requestAck(now, current, wire.AckImmediate, actions)
+		}
+		state.nextRetryAt = now + max(2*l.getMinCheckInterval(now), now-state.downAt)
+		if state.nextRetryAt > state.retryUntil {
+			state.nextRetryAt = Never
+		}
 	}
-	if state.trainLength > 0 {
-		train := &actions.LossTrains[current.provider]
-		train.DatagramCount, train.Request = max(train.DatagramCount, state.trainLength), wire.AckImmediate
-		state.expectations = append(state.expectations, expectation{now, now + current.delay.roundTrip, state.trainLength})
-		state.trainLength = 0
+	if l.profile.ProbeInterval > maxRetryInterval {
+		state.nextRetryAt = min(state.nextRetryAt, l.getNextSlot(now, current, maxRetryInterval))
 	}
+	actions.pollBy(state.nextRetryAt)
 }

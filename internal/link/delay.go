@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// The base delay is the minimum of the current and the previous delayWindow. A longer window
-	// would add error: two clocks drift apart by up to 0.2 ms a second.
-	delayWindow = time.Second
 	// delayStep is the rise in delay that makes traffic leave a path without the controller. One
 	// within maxJitter must last for smallStepDuration, or it may be the onset of jitter.
 	delayStep         = 25 * time.Millisecond
@@ -23,12 +20,9 @@ const (
 	driftDivisor = 5000
 )
 
-// delayEstimator tracks an outbound path's delay. A raw delay is the receive time on the peer's
-// clock less the send time on this node's. All paths to a peer share the unknown offset between
-// the clocks, so differences between raw delays are exact.
+// delayEstimator tracks an outbound path's delay.
 type delayEstimator struct {
-	currentMinimum, previousMinimum wire.Timestamp
-	windowEnd                       time.Duration
+	base BaseDelay
 	// Until stepEnd the delay is more than delayStep above baseBeforeStep.
 	baseBeforeStep wire.Timestamp
 	stepEnd        time.Duration
@@ -72,14 +66,6 @@ func (f *delayFloor) isFarAbove(rawDelay wire.Timestamp) bool {
 	return f.rawDelay.Sub(rawDelay) > minFall
 }
 
-// MinRawDelay returns the lower of two raw delays, which wrap.
-func MinRawDelay(a, b wire.Timestamp) wire.Timestamp {
-	if a.Sub(b) < 0 {
-		return a
-	}
-	return b
-}
-
 // addRawDelays returns the round trip of two opposite paths, in which the clock offsets cancel.
 func addRawDelays(outbound, inbound wire.Timestamp) time.Duration {
 	return max((outbound + inbound).Sub(0), 0)
@@ -99,22 +85,13 @@ func (l *Link) addDelaySample(now time.Duration, acked *path, arrival wire.Provi
 	acked.delay.addSample(now, rawDelay, roundTrip, l.getStallAllowance(now)+max(l.releasedAt-acked.confirmedAt, 0))
 }
 
-// addSample takes in slack how much of a rise the lateness of the two nodes can explain.
+// addSample takes in slack how much of a rise the scheduling delay of the two nodes can explain.
 func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, roundTrip, slack time.Duration) {
-	if e.windowEnd == 0 {
+	if e.base.GetWindowEnd() == 0 {
 		e.roundTrip, e.lastRawDelay = roundTrip, rawDelay
 	}
 	e.roundTrip += (roundTrip - e.roundTrip) / 8
-
-	switch {
-	case now >= e.windowEnd+delayWindow:
-		e.previousMinimum, e.currentMinimum, e.windowEnd = rawDelay, rawDelay, now+delayWindow
-	case now >= e.windowEnd:
-		e.previousMinimum, e.currentMinimum, e.windowEnd = e.currentMinimum, rawDelay, now+delayWindow
-	default:
-		e.currentMinimum = MinRawDelay(e.currentMinimum, rawDelay)
-	}
-
+	e.base.AddSample(now, rawDelay)
 	e.floor.addSample(now, rawDelay)
 	e.detectStep(now, rawDelay, slack)
 	e.jitter += (min(rawDelay.Sub(e.lastRawDelay).Abs(), delayStep) - e.jitter) / 16
@@ -140,9 +117,7 @@ func (e *delayEstimator) detectStep(now time.Duration, rawDelay wire.Timestamp, 
 	}
 }
 
-func (e *delayEstimator) getBase() wire.Timestamp {
-	return MinRawDelay(e.currentMinimum, e.previousMinimum)
-}
+func (e *delayEstimator) getBase() wire.Timestamp { return e.base.GetRawDelay() }
 
 // getConfirmedBase is getBase without the samples that may be too low.
 func (e *delayEstimator) getConfirmedBase() wire.Timestamp {

@@ -34,7 +34,7 @@ func TestDelayStepIsDistinguishedFromJitter(t *testing.T) {
 	assert.InDelta(t, 40*time.Millisecond, estimator.getBase().Sub(base), float64(time.Millisecond))
 }
 
-func TestHeavyJitterAndLatenessAreNotDelaySteps(t *testing.T) {
+func TestHeavyJitterAndSchedulingDelayAreNotDelaySteps(t *testing.T) {
 	var jittery, late delayEstimator
 	now, random := time.Hour, rand.New(rand.NewPCG(1, 0))
 	for index := range 5000 {

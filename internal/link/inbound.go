@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A lane learns of an outage only when it is next used, which may be long after the recovery.
-	// So a gap in a lane that has been silent for staleGapAge is not counted as loss.
+	// A sequence space learns of an outage only when it is next used, which may be long after the recovery.
+	// So a gap in a sequence space that has been idle for staleGapAge is not counted as loss.
 	staleGapAge = 1200 * time.Millisecond
 	// maxCountedGap keeps one short interruption from looking like sustained loss.
 	maxCountedGap = 10
@@ -17,7 +17,7 @@ const (
 	interruptionMemory = 4 * BackboneProbeInterval
 )
 
-// Reception summarizes consecutive authentic datagrams of one lane.
+// Reception summarizes consecutive authentic datagrams of one sequence space.
 type Reception struct {
 	// Header is that of the last datagram, with the most urgent AckRequest of all.
 	Header        wire.Header
@@ -31,12 +31,13 @@ type Reception struct {
 
 // inbound is the receiving end of a path.
 type inbound struct {
-	ack            wire.Ack
-	gaps           pendingGaps
-	lastFullSize   wire.Timestamp
-	hasFullSize    bool
-	laneSendTimes  [wire.LaneCount]wire.Timestamp
-	lastReceivedAt time.Duration
+	ack           wire.Ack
+	gaps          pendingGaps
+	lastFullSize  wire.Timestamp
+	hasFullSize   bool
+	laneSendTimes [wire.LaneCount]wire.Timestamp
+	// The latest datagram arrived at lastArrivalAt, and was read at lastReceivedAt.
+	lastArrivalAt, lastReceivedAt time.Duration
 	// resumedAt is the end of the last interruption.
 	resumedAt time.Duration
 	// lastFastRequestAt is when the peer last asked for wire.AckFast.
@@ -45,7 +46,7 @@ type inbound struct {
 	request  wire.AckRequest
 	ackDueAt time.Duration
 	// loss has the samples up to pooledAck.
-	loss      lossVerdict
+	loss      lossDetector
 	pooledAck wire.Ack
 }
 
@@ -63,7 +64,8 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if reception.MissingCount > 0 && header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() >= health.FalseAlarmDuration {
 		state.resumedAt = now
 	}
-	state.lastReceivedAt, l.lastArrivalAt = now, max(l.lastArrivalAt, reception.ArrivedAt)
+	state.lastReceivedAt, state.lastArrivalAt = now, max(state.lastArrivalAt, reception.ArrivedAt)
+	l.lastArrivalAt = max(l.lastArrivalAt, reception.ArrivedAt)
 	received.receivedBytes += uint64(reception.WireBytes)
 	state.ack.DatagramCount += uint32(reception.DatagramCount)
 	state.ack.ByteCount += uint32(reception.WireBytes)
@@ -80,6 +82,9 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		state.lastFullSize, state.hasFullSize = header.SendTime, true
 	}
 	if header.AckRequest == wire.AckFast {
+		if now-state.lastFastRequestAt < expeditedLinger || reception.DatagramCount > 1 { // A single request only tests a path that is down.
+			l.activeAt = now
+		}
 		state.lastFastRequestAt = now
 	}
 	if header.AckRequest <= state.request {
@@ -90,43 +95,6 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	}
 	state.request = header.AckRequest
 	return state.ackDueAt
-}
-
-// TakeAck returns the acknowledgement that the peer awaits on provider, if any, for a datagram
-// that is about to leave on that provider anyway.
-func (l *Link) TakeAck(now time.Duration, provider wire.ProviderID) (wire.Ack, bool) {
-	carrier := l.findPath(provider)
-	if carrier == nil {
-		return wire.Ack{}, false
-	}
-	// Poll answers wire.AckImmediate, because the answer needs more than one record.
-	if request := carrier.inbound.request; request == wire.AckNone || request == wire.AckImmediate || !l.carriesAcks(carrier) {
-		return wire.Ack{}, false
-	}
-	carrier.inbound.request = wire.AckNone
-	return l.BuildAck(now, provider), true
-}
-
-// BuildAck returns the acknowledgement of a provider named in Probe.Acks.
-func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
-	received := l.findPath(provider)
-	state := &received.inbound
-	state.gaps.commit(now, &state.ack)
-	ack := state.ack
-	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
-	ack.IsReverseNarrow, ack.Lateness = received.size.mayBeNarrow(), l.monitor.lateness.get(now)
-	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
-	l.addInboundSamples(now, received, &ack)
-	ack.IsUninterrupted = now-state.resumedAt > interruptionMemory
-	if isPeerAnEdge := l.profile.ProbeInterval == 0; isPeerAnEdge {
-		ack.IsPortDown, ack.IsPortHeldDown = l.monitor.IsPortDown(provider), now < l.monitor.ports[provider].releaseAt.load()
-	}
-	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
-		ack.FullSizeAge = uint8(max(age, 0))
-	} else {
-		state.hasFullSize = false
-	}
-	return ack
 }
 
 // getRawDelay returns the latest delay of the inbound path, clock offset included.

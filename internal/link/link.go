@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type Profile struct {
 	ProbeInterval time.Duration
 	// Backbone marks a link between PoPs. Both ends probe, so probes acknowledge each other.
 	Backbone bool
+	// IsLocal marks a link that crosses no provider's network, so it shares no evidence with other links.
+	IsLocal bool
 }
 
 // ProviderSet is a bitmap indexed by provider ID.
@@ -52,7 +55,9 @@ func (s ProviderSet) All() iter.Seq[wire.ProviderID] {
 
 // Link is one node's view of all paths to and from one peer. It is not safe for concurrent use.
 type Link struct {
-	monitor   *Monitor
+	monitor *Monitor
+	// pool is that of monitor, unless the link is local.
+	pool      *pool
 	profile   Profile
 	heartbeat Heartbeat
 	// phase offsets the probe schedule, so that a node's probes are spread evenly in time.
@@ -61,21 +66,24 @@ type Link struct {
 	// pathsByProvider saves each datagram a cache miss on every other path.
 	pathsByProvider [wire.MaxProviders]*path
 	selection       Selection
-	// peerDamper counts failures of all paths at once, which say nothing about any one path.
-	peerDamper health.Health
+	// peerHealth counts failures of all paths at once, which say nothing about any one path.
+	peerHealth health.Health
 	check      check
 	ackTimer   ackTimer
 	// These are from the peer's last wire.Ack.
-	peerLateness      time.Duration
-	isPeerOverflowing bool
-	// peerOverloadAt is when an acknowledgement last showed the peer to be overloaded.
-	peerOverloadAt time.Duration
-	checkBudget    probeBudget
+	peerSchedulingDelay time.Duration
+	isPeerOverflowing   bool
+	peerProbeInterval   time.Duration
+	account             scheduler.Account
+	// skippedTurnEndsAt bounds the time until which an overload has postponed scheduled probes.
+	skippedTurnEndsAt time.Duration
+	// activeAt is when either end last needed fast failure detection.
+	activeAt time.Duration
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.
 	readAt, lastArrivalAt time.Duration
 	// confirmedAt is the latest confirmedAt of any path, and lastAckAt when one last advanced.
 	confirmedAt, lastAckAt time.Duration
-	// releasedAt is when the datagrams of the last silence left, if something beside this node held them.
+	// releasedAt is when the datagrams to a peer that was unresponsive left, if something beside this node held them.
 	releasedAt time.Duration
 	// resetAt is when the peer was first heard.
 	resetAt time.Duration
@@ -100,45 +108,34 @@ type path struct {
 	confirmedAt              time.Duration
 	sentBytes, receivedBytes uint64
 
-	// nextTurnAt is 0 unless another path takes this one's turn in the schedule.
-	nextProbeAt, nextTurnAt time.Duration
+	nextProbeAt time.Duration
 	// lastFastRequestAt is when a probe or packet last asked for wire.AckFast.
 	lastFastRequestAt time.Duration
 	// fastRequestCount counts such requests since lastFillAt.
 	fastRequestCount int
 	lastFillAt       time.Duration
-	// Expedited customer traffic has flowed without a pause from expeditedSince to lastExpeditedAt.
-	expeditedSince, lastExpeditedAt time.Duration
+	// lastExpeditedAt is the time of the last expedited packet. steadyUntil is a leaky bucket of other packets.
+	lastExpeditedAt, steadyUntil time.Duration
 
 	inbound inbound
 }
 
-func (p *path) carriesExpedited(now time.Duration) bool {
-	return now-p.lastExpeditedAt < expeditedLinger
-}
-
 // New returns a link without paths. phase is any random duration.
 func New(monitor *Monitor, phase time.Duration) *Link {
-	return &Link{monitor: monitor, phase: phase}
+	return &Link{monitor: monitor, pool: &monitor.pool, phase: phase}
 }
 
 // SetProfile changes how the link is measured. Poll must follow.
-func (l *Link) SetProfile(profile Profile) { l.profile = profile }
-
-// Heartbeat is what a link's extra probes of every path must detect.
-type Heartbeat uint8
-
-// Heartbeats.
-const (
-	NoHeartbeat Heartbeat = iota
-	// BackboneHeartbeat shows a PoP that it is cut off.
-	BackboneHeartbeat
-	// PortHeartbeat also shows the failure of a port, fast enough for calls if the node has any.
-	PortHeartbeat
-)
-
-// SetHeartbeat changes the link's heartbeat. Poll must follow.
-func (l *Link) SetHeartbeat(heartbeat Heartbeat) { l.heartbeat = heartbeat }
+func (l *Link) SetProfile(profile Profile) {
+	if profile.IsLocal && !l.profile.IsLocal {
+		l.pool = &pool{}
+	}
+	if l.profile = profile; profile.Backbone || l.isPeerAnEdge() {
+		l.account.AssumeGrant(scheduler.IdlePoP)
+	} else {
+		l.account.AssumeGrant(scheduler.IdleEdge)
+	}
+}
 
 // SetProviders sets the providers that both nodes have a port on, and those of them that are
 // drained at either end. It keeps the state of the remaining paths. Poll must follow.
@@ -170,10 +167,10 @@ func (l *Link) findPath(provider wire.ProviderID) *path {
 // anew, and probes every path. Poll must follow.
 func (l *Link) Reset(now time.Duration) {
 	if l.resetAt != 0 {
-		l.peerDamper.RecordFault(now-health.MinFlapDuration, health.TimedOut) // However short, a restart is no false alarm.
+		l.peerHealth.RecordFault(now-health.MinFlapDuration, health.TimedOut) // However short, a restart is no false alarm.
 	}
 	// A restart explains the failure, so only a repeated one is held down.
-	l.peerDamper.RecordRecovery(now, now, 0)
+	l.peerHealth.RecordRecovery(now, now, 0)
 	for _, current := range l.paths {
 		*current = path{
 			provider:      current.provider,
@@ -182,9 +179,10 @@ func (l *Link) Reset(now time.Duration) {
 			receivedBytes: current.receivedBytes,
 			nextProbeAt:   Never,
 			size:          sizeDetector{nextProbeAt: l.getNextSlot(now, current, idleSizeProbeInterval)},
-			liveness:      liveness{damper: current.liveness.damper},
+			liveness:      liveness{health: current.liveness.health},
 		}
-		current.liveness.damper.CancelFailure()
+		current.liveness.health.RecordFault(now, health.Unmeasured)
+		current.liveness.health.CancelFailure()
 	}
 	l.resetAt = now
 	l.CheckPaths()
@@ -201,18 +199,8 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 	if request == wire.AckNone {
 		return Never
 	}
-	l.lastTrafficAt = now
-	deadline := l.expectAck(now, sent, request)
-	if request == wire.AckFast {
-		if !sent.carriesExpedited(now) {
-			sent.expeditedSince, deadline = now, min(deadline, now+pauseInterval)
-		}
-		sent.lastExpeditedAt = now
-		if now-l.monitor.expeditedAt.load() > time.Second {
-			l.monitor.expeditedAt.store(now)
-		}
-	}
-	// A lane that loses every datagram shows no counter gap, so large traffic needs probes of its own.
+	deadline := min(l.expectAck(now, sent, request), l.recordTraffic(now, sent, request == wire.AckFast))
+	// A sequence space that loses every datagram shows no counter gap, so large traffic needs probes of its own.
 	if wireBytes > LimitedMTU && l.delivers(sent) {
 		sent.size.requestProbe(now, true)
 		deadline = min(deadline, sent.size.nextProbeAt)
@@ -229,6 +217,7 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 		if acked == nil {
 			continue
 		}
+		l.account.SetGrant(int(ack.RateGrant))
 		pollAt = min(pollAt, l.handleAck(now, arrival, acked, ack))
 		if state := &acked.liveness; state.isPeerPortDown != ack.IsPortDown || state.isPeerPortHeldDown != ack.IsPortHeldDown {
 			state.isPeerPortDown, state.isPeerPortHeldDown, pollAt = ack.IsPortDown, ack.IsPortHeldDown, now
@@ -237,19 +226,19 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 	if providers.Len() < 2 {
 		return pollAt
 	}
-	for _, judged := range l.paths {
-		ack := &acks[judged.provider]
-		if !providers.Contains(judged.provider) || ack.Backlog >= wire.MaxAckDuration {
+	for _, examined := range l.paths {
+		ack := &acks[examined.provider]
+		if !providers.Contains(examined.provider) || ack.Backlog >= wire.MaxAckDuration {
 			continue
 		}
 		// What was sent until missingUntil was due before a datagram that has arrived on another path.
 		var missingUntil time.Duration
 		for _, other := range l.paths {
-			if other != judged && providers.Contains(other.provider) && other.liveness.isAlive && acks[other.provider].SendTime == other.lastAck.SendTime {
-				missingUntil = max(missingUntil, other.confirmedAt+other.delay.getBase().Sub(judged.delay.getBase()))
+			if other != examined && providers.Contains(other.provider) && other.isAlive() && acks[other.provider].SendTime == other.lastAck.SendTime {
+				missingUntil = max(missingUntil, other.confirmedAt+other.delay.getBase().Sub(examined.delay.getBase()))
 			}
 		}
-		if l.judgePath(now, missingUntil-ack.Backlog, judged) {
+		if l.detectPathFailure(now, missingUntil-ack.Backlog, examined) {
 			pollAt = now
 		}
 	}
@@ -262,15 +251,13 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	if ack.SendTime == acked.lastAck.SendTime || age < 0 || age > maxAckAge || now-age <= acked.confirmedAt {
 		return Never
 	}
-	sentAt, previousRank := now-age, l.rankPath(now, acked)
-	l.peerLateness, l.isPeerOverflowing = ack.Lateness, ack.IsOverflowing
-	if ack.IsOverflowing || ack.Lateness >= overloadLateness {
-		l.peerOverloadAt = now
-	}
+	sentAt, previousState := now-age, l.getState(now, acked)
+	l.peerSchedulingDelay, l.isPeerOverflowing = ack.SchedulingDelay, ack.IsOverflowing
+	l.peerProbeInterval = ack.ProbeInterval
 	// The path lost nothing: the peer was late, or the opposite direction failed.
-	if !acked.liveness.isAlive && ack.IsUninterrupted {
-		l.peerDamper.CancelFailure()
-		acked.liveness.damper.CancelFailure()
+	if !acked.isAlive() && ack.IsUninterrupted {
+		l.peerHealth.CancelFailure()
+		acked.liveness.health.CancelFailure()
 	}
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
@@ -279,7 +266,7 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	needsPoll := !wasInterrupted && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
 	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
-	if needsPoll || l.check.isSilent || l.check.overdue.Contains(ack.Provider) || l.rankPath(now, acked) != previousRank {
+	if needsPoll || l.check.isUnresponsive || l.check.overdue.Contains(ack.Provider) || l.getState(now, acked) != previousState {
 		return now
 	}
 	return acked.size.nextProbeAt

@@ -8,21 +8,17 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// An overdue acknowledgement only starts a check, which moves no traffic. There are two verdicts
+// An overdue acknowledgement only starts a check, which moves no traffic. There are two kinds of failure
 // (journal/failure-detection.md):
 //
 //   - A path is down when the peer lacks its datagrams and has later ones from another provider.
 //     A stall delays all providers alike, so this needs no timeout.
 //   - The peer is down when it acknowledges nothing on any provider. A stall looks the same, so
-//     this takes maxStall. Until then the peer is silent, and calls get a second copy that avoids it.
-
-// BackboneProbeInterval is the time between scheduled probes of a path between PoPs.
-const BackboneProbeInterval = 500 * time.Millisecond
+//     this takes maxStall. Until then the peer is unresponsive, and calls get a second copy that avoids it.
 
 // ackDelays is how long a receiver waits for reverse traffic to carry an acknowledgement. The
 // fast delay is one voice packet interval.
 var ackDelays = [...]time.Duration{
-	wire.AckNone:      BackboneProbeInterval,
 	wire.AckNormal:    200 * time.Millisecond,
 	wire.AckFast:      20 * time.Millisecond,
 	wire.AckImmediate: 0,
@@ -47,8 +43,8 @@ const (
 	maxStall = 750 * time.Millisecond
 )
 
-// peerTimeouts holds how long after its acknowledgements are overdue a peer is silent, and down.
-type peerTimeouts struct{ silent, down time.Duration }
+// peerTimeouts holds how long after its acknowledgements are overdue a peer is unresponsive, and down.
+type peerTimeouts struct{ unresponsive, down time.Duration }
 
 // The silence of an access link needs no notice to cross the backbone, which leaves more of the same gap
 // for detection. An idle one has no recent acknowledgement, so maxStall does not protect it.
@@ -59,29 +55,33 @@ var (
 
 // liveness decides whether an outbound path delivers.
 type liveness struct {
-	isAlive bool
 	// These are the peer's wire.Ack.IsPortDown and IsPortHeldDown.
 	isPeerPortDown, isPeerPortHeldDown bool
 	// The acknowledgement of a datagram sent after suspectedAt ends the failure that began at downAt.
 	suspectedAt, downAt time.Duration
 	// expectations are in order of sentAt.
 	expectations []expectation
-	// silentSince is the start of the last inbound silence that caused a probe.
-	silentSince time.Duration
-	// needsProbe and trainLength are for the next Poll.
+	// overdueSince is the last arrival before the latest overdue probe of the peer.
+	overdueSince time.Duration
+	// needsProbe and burstLength are for the next Poll.
 	needsProbe  bool
-	trainLength int
+	burstLength int
+	// refusedSince is 0 unless they wait for the scheduler.
+	refusedSince time.Duration
 	// A path that is down is probed until retryUntil, in case the alarm is false.
-	retryUntil, lastProbeAt time.Duration
-	damper                  health.Health
+	retryUntil, nextRetryAt time.Duration
+	lastProbeAt             time.Duration
+	health                  health.Health
 }
 
-// expectation is a datagram, or a train of them, that the peer has not acknowledged yet.
+// expectation is a datagram, or a burst of them, that the peer has not acknowledged yet.
 type expectation struct {
 	sentAt, dueAt time.Duration
 	// urgentCount counts the datagrams that asked for at least wire.AckFast. The others are no
 	// evidence of a failure, because an overloaded peer drops them first.
 	urgentCount int
+	// awaitsProbe means that the peer's probe interval adds to dueAt.
+	awaitsProbe bool
 }
 
 // expectAck notes a datagram that is sent now, and returns when its acknowledgement is overdue.
@@ -91,16 +91,16 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest)
 		sent.fastRequestCount++
 	}
 	state := &sent.liveness
-	if !state.isAlive {
+	if state.health.IsDown() {
 		return Never
 	}
-	added := expectation{sentAt: now, dueAt: now + sent.delay.roundTrip + ackDelays[request]}
+	added := expectation{sentAt: now, dueAt: now + sent.delay.roundTrip + ackDelays[request], awaitsProbe: request == wire.AckNone}
 	if request >= wire.AckFast {
 		added.urgentCount = 1
 	}
 	if count := len(state.expectations); count > 0 && request != wire.AckImmediate {
 		last := state.expectations[count-1]
-		if now-last.sentAt < expectationSpacing && last.dueAt <= added.dueAt {
+		if now-last.sentAt < expectationSpacing && l.getDeadline(last) <= l.getDeadline(added) && last.urgentCount >= added.urgentCount {
 			return Never
 		}
 	}
@@ -110,8 +110,11 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest)
 
 // getDeadline returns when expected is overdue.
 func (l *Link) getDeadline(expected expectation) time.Duration {
+	if expected.awaitsProbe {
+		return RoundUpToSlowTick(expected.dueAt + l.peerProbeInterval + normalMargin + l.peerSchedulingDelay)
+	}
 	if expected.urgentCount == 0 {
-		return expected.dueAt + normalMargin + l.peerLateness
+		return expected.dueAt + normalMargin + l.peerSchedulingDelay
 	}
 	return expected.dueAt + l.ackTimer.getMargin()
 }
@@ -124,21 +127,23 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 		l.ackTimer.addSample(now - oldest.dueAt)
 	}
 	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
-	if l.check.isSilent {
-		l.releasedAt = now - acked.delay.roundTrip
+	if l.check.overdue == 0 {
+		state.cancelRefusedProbes()
+	}
+	if l.check.isUnresponsive {
+		l.releasedAt = now - l.check.roundTrip
 	}
 	l.confirmedAt, l.lastAckAt = max(l.confirmedAt, sentAt), now
-	wasInterrupted = l.monitor.confirmPort(now, sentAt, acked.provider) >= acked.confirmedAt
-	if state.isAlive {
+	wasInterrupted = l.pool.confirmPort(now, sentAt, acked.provider) >= acked.confirmedAt
+	if acked.isAlive() {
 		return wasInterrupted
 	}
 	// An acknowledgement that took another way may be for the last datagram before the failure.
 	if sentAt+time.Microsecond < state.suspectedAt {
 		return false
 	}
-	state.isAlive, state.retryUntil = true, 0
-	l.peerDamper.RecordRecovery(now, sentAt, health.HoldDown)
-	state.damper.RecordRecovery(now, sentAt, health.HoldDown)
+	l.peerHealth.RecordRecovery(now, sentAt, health.HoldDown)
+	state.health.RecordRecovery(now, sentAt, health.HoldDown)
 	if sentAt-state.downAt >= health.FalseAlarmDuration {
 		return true
 	}
@@ -156,35 +161,35 @@ func (s *liveness) findUrgent(start time.Duration) (expectation, bool) {
 	return expectation{}, false
 }
 
-// judgePath acts on the peer's word that the unacknowledged datagrams sent until missingUntil have
+// detectPathFailure acts on the peer's word that the unacknowledged datagrams sent until missingUntil have
 // not arrived. It reports whether the link must be polled.
-func (l *Link) judgePath(now, missingUntil time.Duration, judged *path) bool {
-	state := &judged.liveness
+func (l *Link) detectPathFailure(now, missingUntil time.Duration, examined *path) bool {
+	state := &examined.liveness
 	first, _ := state.findUrgent(0)
 	sentCount, missingCount := 0, 0
 	for _, expected := range state.expectations {
 		sentCount += expected.urgentCount
-		if expected.sentAt+judged.delay.getJitterBound() <= missingUntil {
+		if expected.sentAt+examined.delay.getJitterBound() <= missingUntil {
 			missingCount += expected.urgentCount
 		}
 	}
 	requiredCount := minMissingCount
 	if missingCount > 1 && l.hasBurstyLoss(now) {
-		requiredCount, state.trainLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
+		requiredCount, state.burstLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
 	}
 	if missingCount < requiredCount || missingUntil-max(first.sentAt, l.releasedAt) < maxJitter+Tick/2 {
-		return state.trainLength > 0
+		return state.burstLength > 0
 	}
-	l.failPath(now, first.sentAt, judged, health.MinFlapDuration)
-	l.monitor.reportFailure(now, first.sentAt, judged.provider, l)
+	l.failPath(now, first.sentAt, examined, health.Overtaken, health.MinFlapDuration)
+	l.pool.reportFailure(now, first.sentAt, examined.provider, l)
 	return true
 }
 
-// judgePeer decides whether the peer is silent or down, and returns when that may next change.
-func (l *Link) judgePeer(now time.Duration) time.Duration {
+// detectPeerFailure decides whether the peer is unresponsive or down, and returns when that may next change.
+func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
 	overdueAt, aliveCount, overdueCount := Never, 0, 0
 	for _, current := range l.paths {
-		if !current.liveness.isAlive {
+		if !current.isAlive() {
 			continue
 		}
 		aliveCount++
@@ -201,50 +206,52 @@ func (l *Link) judgePeer(now time.Duration) time.Duration {
 	}
 	// A node that was paused starts its check late, and has yet to give the peer time to answer.
 	overdueAt = max(overdueAt, l.check.startedAt)
-	silentAt, downAt := overdueAt+max(timeouts.silent, l.getStallAllowance(now)), Never
+	silentAt, downAt := overdueAt+max(timeouts.unresponsive, l.getStallAllowance(now)), Never
 	if overdueCount == aliveCount {
 		downAt = max(overdueAt+timeouts.down, min(l.lastAckAt, overdueAt)+maxStall)
 	}
 	switch {
 	case downAt <= l.readAt:
 		for _, failed := range l.paths {
-			l.failPath(now, overdueAt, failed, health.MinFlapDuration)
+			l.failPath(now, overdueAt, failed, health.TimedOut, health.MinFlapDuration)
 		}
 		return Never
 	case silentAt <= l.readAt:
-		l.check.isSilent = true
+		l.check.isUnresponsive = true
 		return downAt
 	}
 	return min(silentAt, downAt)
 }
 
-func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, retryDuration time.Duration) {
+func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, reason health.Reason, retryDuration time.Duration) {
 	state := &failed.liveness
-	if !state.isAlive {
+	if state.health.IsDown() {
 		return
 	}
-	state.isAlive, state.suspectedAt, state.downAt, state.retryUntil = false, suspectedAt, now, now+retryDuration
-	state.expectations, state.trainLength = state.expectations[:0], 0
-	state.damper.RecordFault(now, health.TimedOut)
+	state.suspectedAt, state.downAt, state.retryUntil, state.nextRetryAt = suspectedAt, now, now+retryDuration, 0
+	state.expectations, state.burstLength = state.expectations[:0], 0
+	state.health.RecordFault(now, reason)
 	l.monitor.alarmCount.Add(1)
 	if l.hasAlivePath() {
 		return
 	}
-	l.peerDamper.RecordFault(now, health.TimedOut)
+	l.peerHealth.RecordFault(now, health.TimedOut)
 	for _, other := range l.paths {
 		if now-other.liveness.downAt < 2*time.Second {
-			other.liveness.damper.CancelFailure()
+			other.liveness.health.CancelFailure()
 		}
 	}
 }
 
+func (p *path) isAlive() bool { return !p.liveness.health.IsDown() }
+
 func (l *Link) hasAlivePath() bool {
-	return slices.ContainsFunc(l.paths, func(p *path) bool { return p.liveness.isAlive })
+	return slices.ContainsFunc(l.paths, (*path).isAlive)
 }
 
 // detectBurst notes whether p has lost consecutive datagrams, in either direction.
 func (l *Link) detectBurst(now time.Duration, p *path, samples lossSamples) {
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.rankPath(now, p) == health.Healthy {
+	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.getState(now, p) == health.Healthy {
 		l.getBurstTime().store(now)
 	}
 }
@@ -255,18 +262,18 @@ func (l *Link) hasBurstyLoss(now time.Duration) bool {
 
 // getConfirmationTime returns when a path that is down can no longer be a false alarm.
 func (p *path) getConfirmationTime() time.Duration {
-	if p.isSilent() {
+	if p.isProbeOverdue() {
 		return p.liveness.downAt // The silence has already confirmed it.
 	}
 	return p.liveness.downAt + p.delay.roundTrip + health.FalseAlarmDuration
 }
 
-// isSilent reports whether nothing has arrived since checkSilence last asked for a probe.
-func (p *path) isSilent() bool {
-	return p.liveness.silentSince != 0 && p.liveness.silentSince == p.inbound.lastReceivedAt
+// isProbeOverdue reports whether nothing has arrived since checkOverdueProbe last asked for a probe.
+func (p *path) isProbeOverdue() bool {
+	return p.liveness.overdueSince != 0 && p.liveness.overdueSince == p.inbound.lastArrivalAt
 }
 
 func (p *path) awaitsAnswer() bool { return p.liveness.lastProbeAt > p.confirmedAt+time.Microsecond }
 
 // isSuspect is Measurement.IsSuspect.
-func (p *path) isSuspect() bool { return p.isSilent() && p.awaitsAnswer() }
+func (p *path) isSuspect() bool { return p.isProbeOverdue() && p.awaitsAnswer() }

@@ -12,7 +12,7 @@ import (
 
 const (
 	bothProviders = ProviderSet(3)
-	// lastDeliveryAt is the send time of the last acknowledged datagrams of newSilentLink.
+	// lastDeliveryAt is the send time of the last acknowledged datagrams of newOverdueLink.
 	lastDeliveryAt = time.Hour
 )
 
@@ -21,13 +21,13 @@ func (l *Link) acknowledgeBoth(now, backlog time.Duration, sendTimes ...time.Dur
 	var acks [wire.MaxProviders]wire.Ack
 	for provider, sentAt := range sendTimes {
 		timestamp := wire.NewTimestamp(sentAt)
-		acks[provider] = wire.Ack{Provider: wire.ProviderID(provider), SendTime: timestamp, ReceiveTime: timestamp, Backlog: backlog}
+		acks[provider] = wire.Ack{Provider: wire.ProviderID(provider), SendTime: timestamp, ReceiveTime: timestamp, Backlog: backlog, RateGrant: 1000}
 	}
 	l.HandleAcks(now, 1, bothProviders, &acks)
 }
 
-// newSilentLink returns a link with three unacknowledged voice packets on provider 0.
-func newSilentLink() *Link {
+// newOverdueLink returns a link with three unacknowledged voice packets on provider 0.
+func newOverdueLink() *Link {
 	created := New(&Monitor{}, 0)
 	created.SetProviders(bothProviders, 0)
 	created.acknowledgeBoth(lastDeliveryAt, 0, lastDeliveryAt, lastDeliveryAt)
@@ -49,26 +49,26 @@ func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
 		"not read yet":    {now, 30 * time.Millisecond, false, true},
 		"a burst of loss": {now, 0, true, true},
 	} {
-		silent := newSilentLink()
+		unresponsive := newOverdueLink()
 		if test.hasBursts {
-			silent.detectBurst(lastDeliveryAt, silent.paths[1], lossSamples{sentCount: 100, lostCount: 2, gapCount: 1})
+			unresponsive.detectBurst(lastDeliveryAt, unresponsive.paths[1], lossSamples{sentCount: 100, lostCount: 2, gapCount: 1})
 		}
-		silent.acknowledgeBoth(now, test.backlog, lastDeliveryAt, test.otherSentAt)
-		assert.Equal(t, test.isAlive, silent.paths[0].liveness.isAlive, name)
+		unresponsive.acknowledgeBoth(now, test.backlog, lastDeliveryAt, test.otherSentAt)
+		assert.Equal(t, test.isAlive, unresponsive.paths[0].isAlive(), name)
 	}
 }
 
-func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
-	measureTimeouts := func(lateness, backlog time.Duration) (timeouts peerTimeouts) {
-		silent, now := newSilentLink(), lastDeliveryAt+60*time.Millisecond
-		silent.peerLateness, silent.heartbeat = lateness, PortHeartbeat
-		for ; silent.hasAlivePath() && now < lastDeliveryAt+2*time.Second; now += Tick {
-			if silent.Poll(now, now-backlog, &Actions{}); timeouts.silent == 0 && silent.selection.IsUnresponsive() {
-				timeouts.silent = now - lastDeliveryAt
+func TestSilenceFollowsSchedulingDelayAndTheVerdictOnlyUnreadInput(t *testing.T) {
+	measureTimeouts := func(delay, backlog time.Duration) (timeouts peerTimeouts) {
+		unresponsive, now := newOverdueLink(), lastDeliveryAt+60*time.Millisecond
+		unresponsive.peerSchedulingDelay, unresponsive.heartbeat = delay, PortHeartbeat
+		for ; unresponsive.hasAlivePath() && now < lastDeliveryAt+2*time.Second; now += Tick {
+			if unresponsive.Poll(now, now-backlog, &Actions{}); timeouts.unresponsive == 0 && unresponsive.selection.IsUnresponsive() {
+				timeouts.unresponsive = now - lastDeliveryAt
 			}
 			timeouts.down = now - lastDeliveryAt
 		}
-		assert.False(t, silent.selection.IsUnresponsive())
+		assert.False(t, unresponsive.selection.IsUnresponsive())
 		return timeouts
 	}
 	base := measureTimeouts(0, 0)
@@ -79,7 +79,7 @@ func TestSilenceFollowsLatenessAndTheVerdictOnlyUnreadInput(t *testing.T) {
 
 func TestEdgeAvoidsAPortWhoseOutageFellBetweenItsProbes(t *testing.T) {
 	var popMonitor Monitor
-	popLink, edgeLink := New(&popMonitor, 0), newSilentLink()
+	popLink, edgeLink := New(&popMonitor, 0), newOverdueLink()
 	popLink.SetProviders(bothProviders, 0)
 	popMonitor.ports[1].releaseAt.store(lastDeliveryAt + health.HoldDown)
 	for index, expected := range []health.State{health.Avoided, health.Healthy} {
@@ -88,6 +88,6 @@ func TestEdgeAvoidsAPortWhoseOutageFellBetweenItsProbes(t *testing.T) {
 		var acks [wire.MaxProviders]wire.Ack
 		acks[1], _ = wire.ParseAck(encoded)
 		edgeLink.HandleAcks(now, 0, 1<<1, &acks)
-		assert.Equal(t, expected, edgeLink.rankPath(now, edgeLink.findPath(1)))
+		assert.Equal(t, expected, edgeLink.getState(now, edgeLink.findPath(1)))
 	}
 }

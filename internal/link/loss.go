@@ -9,9 +9,9 @@ import (
 // Loss detection has four parts (journal/loss-detection.md):
 //
 //   - lossFilter turns the counter gaps of a path into the odds that it loses 2% or more.
-//   - lossVerdict compares the odds with thresholds.
+//   - lossDetector compares the odds with thresholds.
 //   - lossTest sends probes while the odds are between them, first where an error would cost most.
-//   - lossSweep and the link's other paths give hints, which raise the odds of a change that
+//   - lossCorrelator and the link's other paths give priors, which raise the odds of a change that
 //     related paths have just shown.
 
 const (
@@ -31,17 +31,17 @@ func (l *Link) isLossy(p *path) bool { return p.loss.isLossy }
 func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (needsPoll bool) {
 	state, samples := &acked.loss, acked.size.discountProbe(countLossSamples(acked.lastAck, ack))
 	state.rate += (samples.lostCount - state.rate*samples.sentCount) / max(samples.sentCount, lossRateSamples)
-	if state.inFlightCount = max(state.inFlightCount-samples.sentCount, 0); acked.confirmedAt > state.lastTrainAt {
+	if state.inFlightCount = max(state.inFlightCount-samples.sentCount, 0); acked.confirmedAt > state.lastBurstAt {
 		state.inFlightCount = 0 // The receiver does not count every gap.
 	}
 	l.detectBurst(now, acked, samples)
-	hasChanged, hasGap := l.updateVerdict(now, acked, samples, ack.LossHint), samples.gapCount > 0
-	isImminent := hasGap && state.logOdds > imminentLogOdds && acked.mayLoseCalls(now) && state.hints == lossHints{}
+	hasChanged, hasGap := l.updateLossState(now, acked, samples, ack.LossPrior), samples.gapCount > 0
+	isImminent := hasGap && state.logOdds > imminentLogOdds && acked.mayLoseCalls(now) && state.priors == lossPriors{}
 	if isPresumed := state.isLossy && !hasGap; hasChanged && !isPresumed || isImminent {
-		l.hintSiblings(now, acked)
+		l.informSiblings(now, acked)
 	}
 	if l.profile.Backbone && hasGap && state.logOdds < suspectLogOdds {
-		l.monitor.backgroundLossAt.store(now)
+		l.pool.backgroundLossAt.store(now)
 		state.backgroundLossAt = now
 	}
 	if !l.profile.Backbone {
@@ -53,33 +53,33 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 	return hasGap || state.isLossy || state.isSuspect
 }
 
-// hintSiblings passes a change of source on to the link's other providers, which may share its cause.
-// Loss that a sweep explains concerns only those that calls move to, or that have a hint already.
-func (l *Link) hintSiblings(now time.Duration, source *path) {
-	hint := wire.LossHint{Scope: wire.ScopeManyPaths, IsRecovery: source.loss.logOdds < imminentLogOdds}
-	concernsAll := hint.IsRecovery || source.carriesExpedited(now) || source.loss.hints.getSweepScope(false) == wire.ScopeFewPaths
+// informSiblings passes a change of source on to the link's other providers, which may share its cause.
+// Loss that a correlator explains concerns only those that calls move to, or that have a prior already.
+func (l *Link) informSiblings(now time.Duration, source *path) {
+	prior := wire.LossPrior{Scope: wire.ScopeManyPaths, IsRecovery: source.loss.logOdds < imminentLogOdds}
+	concernsAll := prior.IsRecovery || source.carriesExpedited(now) || source.loss.priors.getPortScope(false) == wire.ScopeFewPaths
 	for _, sibling := range l.paths {
-		if state := &sibling.loss; sibling != source && (concernsAll || state.hints != lossHints{}) {
-			state.linkHint, state.linkHintAt = hint, now
-			l.updateVerdict(now, sibling, lossSamples{}, state.hints.peerSweep)
+		if state := &sibling.loss; sibling != source && (concernsAll || state.priors != lossPriors{}) {
+			state.linkPrior, state.linkPriorAt = prior, now
+			l.updateLossState(now, sibling, lossSamples{}, state.priors.peerPort)
 		}
 	}
 }
 
-// buildLossContext needs a gap on an access path, because nothing would test one that a hint had made lossy.
-func (l *Link) buildLossContext(now time.Duration, p *path, sweep *lossSweep) lossContext {
+// buildLossContext needs a gap on an access path, because nothing would test one that a prior had made lossy.
+func (l *Link) buildLossContext(now time.Duration, p *path, correlator *lossCorrelator) lossContext {
 	return lossContext{
-		port: l.getSweeps(p), sweep: sweep, needsOwnGap: !l.profile.Backbone,
-		hasBackgroundLoss: now-l.monitor.backgroundLossAt.load() < lossMemory,
+		port: l.getCorrelators(p), correlator: correlator, needsOwnGap: !l.profile.Backbone,
+		hasBackgroundLoss: now-l.pool.backgroundLossAt.load() < lossMemory,
 	}
 }
 
-func (l *Link) updateVerdict(now time.Duration, p *path, samples lossSamples, peerHint wire.LossHint) (hasChanged bool) {
+func (l *Link) updateLossState(now time.Duration, p *path, samples lossSamples, peerPrior wire.LossPrior) (hasChanged bool) {
 	state, wasSuspect := &p.loss, p.loss.isSuspect
-	context := l.buildLossContext(now, p, &l.getSweeps(p).outbound)
-	context.peerHint, context.needsOwnGap = peerHint, context.needsOwnGap || p.carriesExpedited(now)
-	if now-state.linkHintAt < hintLifetime {
-		context.linkHint = state.linkHint
+	context := l.buildLossContext(now, p, &l.getCorrelators(p).outbound)
+	context.peerPrior, context.needsOwnGap = peerPrior, context.needsOwnGap || p.carriesExpedited(now)
+	if now-state.linkPriorAt < priorLifetime {
+		context.linkPrior = state.linkPrior
 	}
 	hasChanged = state.addSamples(now, samples, context)
 	if samples.lostCount > 0 || state.isSuspect && !wasSuspect {
@@ -88,17 +88,17 @@ func (l *Link) updateVerdict(now time.Duration, p *path, samples lossSamples, pe
 	return hasChanged
 }
 
-// addInboundSamples tests what has arrived since the last acknowledgement, and adds the port's hint to ack.
+// addInboundSamples tests what has arrived since the last acknowledgement, and adds the port's prior to ack.
 func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ack) {
-	state, sweep := &received.inbound.loss, &l.getSweeps(received).inbound
+	state, correlator := &received.inbound.loss, &l.getCorrelators(received).inbound
 	samples := countLossSamples(received.inbound.pooledAck, *ack)
 	received.inbound.pooledAck = *ack
-	if received.lastAck.IsReverseNarrow || ack.IsOverflowing {
+	if received.lastAck.IsReverseMTULimited || ack.IsOverflowing {
 		samples = lossSamples{}
 	}
 	l.detectBurst(now, received, samples)
-	state.addSamples(now, samples, l.buildLossContext(now, received, sweep))
-	ack.LossHint = sweep.getHint(now)
+	state.addSamples(now, samples, l.buildLossContext(now, received, correlator))
+	ack.LossPrior = correlator.getPrior(now)
 	if !l.profile.Backbone || state.logOdds < 0 {
 		state.expire(now)
 	}

@@ -15,13 +15,13 @@ import (
 type sampledPort struct {
 	now         time.Duration
 	random      *rand.Rand
-	sweeps      portSweeps
-	paths       []lossVerdict
+	correlators portCorrelators
+	paths       []lossDetector
 	changeCount int
 }
 
 func newSampledPort(seed uint64, pathCount int) *sampledPort {
-	return &sampledPort{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), paths: make([]lossVerdict, pathCount)}
+	return &sampledPort{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), paths: make([]lossDetector, pathCount)}
 }
 
 // sendDatagrams delivers datagramCount on each path. The first lossyCount paths lose rate of all
@@ -34,7 +34,7 @@ func (s *sampledPort) sendDatagrams(datagramCount, lossyCount int, rate, burstLe
 			if index < lossyCount && s.random.Float64() < rate/burstLength {
 				samples = lossSamples{1 + burstLength, burstLength, 1}
 			}
-			if s.paths[index].addSamples(s.now, samples, lossContext{port: &s.sweeps, sweep: &s.sweeps.outbound}) {
+			if s.paths[index].addSamples(s.now, samples, lossContext{port: &s.correlators, correlator: &s.correlators.outbound}) {
 				s.changeCount++
 			}
 		}
@@ -68,7 +68,7 @@ func TestBackgroundLossCausesNoVerdict(t *testing.T) {
 		port := newSampledPort(1, 20)
 		for range 500 {
 			port.sendDatagrams(100, 20, 0.005, burstLength)
-			require.Zero(t, port.sweeps.outbound.getHint(port.now))
+			require.Zero(t, port.correlators.outbound.getPrior(port.now))
 		}
 		assert.Zero(t, port.changeCount)
 	}
@@ -83,16 +83,16 @@ func (s *sampledPort) countLossyPaths() (lossyCount int) {
 	return lossyCount
 }
 
-// testFirstPath sends datagrams on one path until it starts a sweep, as its test would.
+// testFirstPath sends datagrams on one path until it starts a correlator, as its test would.
 func (s *sampledPort) testFirstPath(rate float64) {
-	allPaths, startedAt := s.paths, s.sweeps.outbound.startedAt
-	for s.paths = allPaths[:1]; s.sweeps.outbound.startedAt == startedAt; {
+	allPaths, startedAt := s.paths, s.correlators.outbound.startedAt
+	for s.paths = allPaths[:1]; s.correlators.outbound.startedAt == startedAt; {
 		s.sendDatagrams(1, 1, rate, 1)
 	}
 	s.paths = allPaths
 }
 
-func TestSweepClassifiesPathsWithFewSamples(t *testing.T) {
+func TestCorrelatorClassifiesPathsWithFewSamples(t *testing.T) {
 	port := newSampledPort(2, 119)
 	port.testFirstPath(0.03)
 	port.sendDatagrams(15, 119, 0.03, 1)
@@ -103,7 +103,7 @@ func TestSweepClassifiesPathsWithFewSamples(t *testing.T) {
 	assert.Zero(t, port.countLossyPaths())
 }
 
-func TestSweepDoesNotMarkCleanPathsLossy(t *testing.T) {
+func TestCorrelatorDoesNotMarkCleanPathsLossy(t *testing.T) {
 	port := newSampledPort(3, 30)
 	port.sendDatagrams(100, 2, 0.5, 1)
 	assert.Equal(t, 2, port.changeCount)
@@ -143,15 +143,6 @@ func TestLossSamplesSurviveWrappedCounters(t *testing.T) {
 	assert.Equal(t, lossSamples{13, 3, 2}, countLossSamples(previous, wire.Ack{DatagramCount: 5, LostCount: 2, GapCount: 1}))
 }
 
-func TestProbeBudgetAllowsItsBurstAndThenItsRate(t *testing.T) {
-	var budget probeBudget
-	probeCount := 0
-	for now := time.Hour; now < time.Hour+10*time.Second; now += time.Millisecond {
-		probeCount += budget.spend(now, 10, 100, 500)
-	}
-	assert.Equal(t, 500+10*100, probeCount)
-}
-
 func TestVerdictsCannotRaiseTheTotalProbeRate(t *testing.T) {
 	monitor := &Monitor{}
 	links := make([]*Link, 119)
@@ -165,24 +156,14 @@ func TestVerdictsCannotRaiseTheTotalProbeRate(t *testing.T) {
 		for _, tested := range links {
 			for _, current := range tested.paths {
 				var actions Actions
-				current.liveness.isAlive, current.loss.isSuspect, current.lastExpeditedAt = true, true, now
+				current.liveness.health.RecordRecovery(now, now, 0)
+				current.loss.isSuspect, current.lastExpeditedAt = true, now
 				current.loss.filter.advance(now)
 				tested.planLossTest(now, current, &actions)
-				probeCount += actions.LossTrains[current.provider].DatagramCount
+				probeCount += actions.Bursts[current.provider].DatagramCount
 			}
 		}
 	}
-	assert.GreaterOrEqual(t, probeCount, testProbeRate)
-	assert.LessOrEqual(t, probeCount, testProbeRate+testProbeBurst)
-}
-
-func TestExtraFillGetsWhatScheduledProbesLeave(t *testing.T) {
-	const scheduledRate, seconds = 952, 20
-	filled, extraCount := New(&Monitor{}, 0), 0
-	for index := range scheduledRate * seconds {
-		now := time.Hour + time.Duration(index)*time.Second/scheduledRate
-		filled.monitor.steadyBudget.spend(now, 1, steadyProbeRate, 2*steadyProbeBurst)
-		extraCount += filled.getFillCount(now, fillCount)
-	}
-	assert.InDelta(t, (steadyProbeRate-scheduledRate)*seconds, extraCount, steadyProbeBurst)
+	assert.GreaterOrEqual(t, probeCount, 3000)
+	assert.LessOrEqual(t, probeCount, 4000)
 }

@@ -9,7 +9,7 @@ import (
 // A path is at one loss level at a time: a rate and a mean burst length. About once in levelLifetime
 // it draws a new level, in proportion to the product of the two weights.
 var (
-	// The first half must cause no verdict, and the second half must.
+	// The first half must cause no state, and the second half must.
 	lossRates = [...]struct{ rate, weight float64 }{
 		{1e-6, 0.8}, {0.001, 0.08}, {0.004, 0.06}, {0.009, 0.06},
 		{0.02, 0.008}, {0.04, 0.008}, {0.1, 0.002}, {0.3, 0.0005},

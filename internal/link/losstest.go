@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	// A train costs one system call. One path can use the whole budget.
-	trainLength, trainInterval = 20, Tick / 2
+	// A burst costs one system call.
+	testBurstLength, testBurstInterval = 20, Tick / 2
+	// A backbone path with a call is filled to 100 datagrams a second, the rate at which 3% loss
+	// shows within a second.
+	fillInterval, fillCount = 250 * time.Millisecond, 25
 	// callRisk is the logarithm of how much more an error costs on a path with calls.
 	callRisk = 4
 	// trafficMemory is how long a link counts as in use after its last traffic.
@@ -18,23 +22,23 @@ const (
 
 // Thresholds on the log odds that a path is lossy.
 const (
-	// A suspect path without calls is tested down to negligibleLogOdds: under doubtLogOdds as routine, unless it has a hint.
+	// A suspect path without calls is tested down to negligibleLogOdds: under doubtLogOdds as routine, unless it has a prior.
 	negligibleLogOdds, doubtLogOdds = -4, -2
 	// A lossy path is tested under retestLogOdds, to which it decays in 300 ms: above recoveringLogOdds as routine.
 	retestLogOdds, recoveringLogOdds = 6, 1.5
 )
 
-// lossTest adds probes to an outbound path whose own datagrams are too few for a verdict.
+// lossTest adds probes to an outbound path whose own datagrams are too few for a decision.
 type lossTest struct {
-	lossVerdict
-	rate     float64
-	linkHint wire.LossHint
+	lossDetector
+	rate      float64
+	linkPrior wire.LossPrior
 	// avoidUntil is set on access links, where changing provider is cheaper than a test.
 	avoidUntil time.Duration
 	// inFlightCount probes are unacknowledged.
-	inFlightCount           float64
-	linkHintAt, lastTrainAt time.Duration
-	// backgroundLossAt is when this path last set Monitor.backgroundLossAt.
+	inFlightCount            float64
+	linkPriorAt, lastBurstAt time.Duration
+	// backgroundLossAt is when this path last set pool.backgroundLossAt.
 	backgroundLossAt time.Duration
 }
 
@@ -45,6 +49,45 @@ func (p *path) mayLoseCalls(now time.Duration) bool {
 	return !p.loss.isLossy && now-p.lastExpeditedAt < time.Second
 }
 
+// probePriority orders the tests that compete for the scheduler.
+type probePriority struct {
+	// risk is the log odds that the path's state is wrong, weighted by the cost of that.
+	risk float64
+	// isRoutine marks a test that goes on for as long as any loss does.
+	isRoutine bool
+}
+
+func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority) bool {
+	const maxRisk = 8
+	request := scheduler.Request{Priority: scheduler.Measurement, DatagramCount: testBurstLength, Demotion: min(max(1-priority.risk/maxRisk, 0), 2) / 3}
+	if priority.isRoutine {
+		request.Priority = scheduler.Background
+	}
+	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) && l.monitor.Scheduler.Admit(now, &l.account, request)
+}
+
+func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
+	l.planFill(now, current, actions)
+	l.planLossTest(now, current, actions)
+}
+
+// planFill doubles fillCount if the scheduler allows. 4% loss in bursts of 4 then causes no gap for
+// 3 s in 0.2% of cases, and otherwise in 5%.
+func (l *Link) planFill(now time.Duration, current *path, actions *Actions) {
+	if !l.profile.Backbone || !current.carriesExpedited(now) || !actions.isDue(now, current.lastFillAt, fillInterval) {
+		return
+	}
+	baseCount, fullCount := max(fillCount-current.fastRequestCount, 0), min(2*fillCount-current.fastRequestCount, 2*testBurstLength)
+	current.lastFillAt, current.fastRequestCount = now, 0
+	switch {
+	case fullCount <= 0 || !l.admitProbes(now, scheduler.Measurement, baseCount):
+	case l.admitProbes(now, scheduler.Background, fullCount-baseCount):
+		actions.addBurst(current.provider, fullCount, wire.AckNone)
+	default:
+		actions.addBurst(current.provider, baseCount, wire.AckNone)
+	}
+}
+
 func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) {
 	state := &current.loss
 	if !state.isLossy && !state.isSuspect || !l.delivers(current) || !l.isTestAllowed(now) {
@@ -52,33 +95,32 @@ func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) 
 	}
 	switch priority, needsProbes := l.getTestPriority(now, current); {
 	case !needsProbes:
-	case now < state.lastTrainAt+trainInterval:
-		actions.pollBy(state.lastTrainAt + trainInterval)
-	case !l.admitTrain(now, current, priority):
-		actions.pollBy(now + priority.getRetryInterval())
+	case now < state.lastBurstAt+testBurstInterval:
+		actions.pollBy(state.lastBurstAt + testBurstInterval)
+	case !l.admitBurst(now, current, priority):
+		actions.retryLater(now)
 	default:
-		actions.pollBy(now + trainInterval)
-		state.lastTrainAt = now
-		state.inFlightCount += trainLength
-		train := &actions.LossTrains[current.provider]
-		train.DatagramCount, train.Request = max(train.DatagramCount, trainLength), wire.AckFast
+		actions.pollBy(now + testBurstInterval)
+		state.lastBurstAt = now
+		state.inFlightCount += testBurstLength
+		actions.addBurst(current.provider, testBurstLength, wire.AckFast)
 	}
 }
 
-// getTestPriority ranks p by the odds that its verdict is wrong, and by what that would cost. It needs no
+// getTestPriority ranks p by the odds that its state is wrong, and by what that would cost. It needs no
 // more probes once those in flight would settle the question by arriving.
 func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriority, needsProbes bool) {
 	state := &p.loss
 	projectedLogOdds := state.filter.projectLogOdds(state.inFlightCount)
-	isProbablyClean := state.logOdds < doubtLogOdds && state.hints == lossHints{}
+	isProbablyClean := state.logOdds < doubtLogOdds && state.priors == lossPriors{}
 	switch {
 	case state.isUnconfirmed:
-		return probePriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-hintLogOdds
+		return probePriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-priorLogOdds
 	case state.isLossy: // Each clean round trip doubles the distance from retestLogOdds.
 		return probePriority{-state.logOdds, state.logOdds > recoveringLogOdds}, projectedLogOdds > max(2*state.logOdds-retestLogOdds, cleanLogOdds-1)
 	case p.mayLoseCalls(now):
 		// Otherwise background loss on many paths with calls would hold the node at its ceiling.
-		backgroundAt := l.monitor.backgroundLossAt.load()
+		backgroundAt := l.pool.backgroundLossAt.load()
 		hasBackgroundElsewhere := now-backgroundAt < lossMemory && backgroundAt != state.backgroundLossAt
 		return probePriority{projectedLogOdds + callRisk, isProbablyClean && hasBackgroundElsewhere}, projectedLogOdds > cleanLogOdds
 	}
@@ -93,7 +135,7 @@ func (l *Link) isTestAllowed(now time.Duration) bool {
 	}
 	failingCount := 0
 	for _, current := range l.paths {
-		if now < current.loss.avoidUntil || l.isLossy(current) || !current.liveness.isAlive {
+		if now < current.loss.avoidUntil || l.isLossy(current) || !current.isAlive() {
 			failingCount++
 		}
 	}

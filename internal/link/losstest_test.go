@@ -69,7 +69,7 @@ func (c *callLink) runUntil(timeout time.Duration, isDone func() bool) (elapsed 
 		for sender, end := range c.ends {
 			if c.now%(20*time.Millisecond) == 0 {
 				c.pollAt[sender] = min(c.pollAt[sender], end.RecordSend(c.now, 0, wire.AckFast, 300))
-				c.sendTrain(sender, 0, Probe{DatagramCount: 1, Request: wire.AckFast})
+				c.sendBurst(sender, 0, Probe{DatagramCount: 1, Request: wire.AckFast})
 			}
 			if c.now < c.pollAt[sender] {
 				continue
@@ -78,30 +78,30 @@ func (c *callLink) runUntil(timeout time.Duration, isDone func() bool) (elapsed 
 			end.Poll(c.now, c.now, &actions)
 			c.pollAt[sender] = actions.NextPollAt
 			for _, current := range end.paths {
-				c.sendTrain(sender, current.provider, actions.Probes[current.provider])
-				c.sendTrain(sender, current.provider, actions.LossTrains[current.provider])
-				c.probeCount += actions.LossTrains[current.provider].DatagramCount
+				c.sendBurst(sender, current.provider, actions.Probes[current.provider])
+				c.sendBurst(sender, current.provider, actions.Bursts[current.provider])
+				c.probeCount += actions.Bursts[current.provider].DatagramCount
 			}
 		}
 	}
 	return elapsed
 }
 
-func (c *callLink) sendTrain(sender int, provider wire.ProviderID, train Probe) {
-	if train.DatagramCount == 0 {
+func (c *callLink) sendBurst(sender int, provider wire.ProviderID, burst Probe) {
+	if burst.DatagramCount == 0 {
 		return
 	}
 	var acks [wire.MaxProviders]wire.Ack
-	for acked := range train.Acks.All() {
+	for acked := range burst.Acks.All() {
 		acks[acked] = c.ends[sender].BuildAck(c.now, acked)
 	}
 	if ack, ok := c.ends[sender].TakeAck(c.now, provider); ok {
 		acks[provider] = ack
-		train.Acks.Add(provider)
+		burst.Acks.Add(provider)
 	}
 	reception := Reception{
-		Header:    wire.Header{Provider: provider, AckRequest: train.Request, SendTime: wire.NewTimestamp(c.now)},
-		ArrivedAt: c.now + 50*time.Millisecond, DatagramCount: train.DatagramCount, HasFullSize: train.IsPadded,
+		Header:    wire.Header{Provider: provider, AckRequest: burst.Request, SendTime: wire.NewTimestamp(c.now)},
+		ArrivedAt: c.now + 50*time.Millisecond, DatagramCount: burst.DatagramCount, HasFullSize: burst.IsPadded,
 	}
 	if sender == 0 && provider == 0 {
 		c.dropDatagrams(&reception)
@@ -111,7 +111,7 @@ func (c *callLink) sendTrain(sender int, provider wire.ProviderID, train Probe) 
 	}
 	c.arrivals[reception.ArrivedAt] = append(c.arrivals[reception.ArrivedAt], func() {
 		receiver := c.ends[1-sender]
-		c.pollAt[1-sender] = min(c.pollAt[1-sender], receiver.RecordReception(c.now, &reception), receiver.HandleAcks(c.now, provider, train.Acks, &acks))
+		c.pollAt[1-sender] = min(c.pollAt[1-sender], receiver.RecordReception(c.now, &reception), receiver.HandleAcks(c.now, provider, burst.Acks, &acks))
 	})
 }
 
@@ -166,12 +166,12 @@ func TestLossTestNeedsSpareCapacity(t *testing.T) {
 	call.conditions, call.probeCount = gilbertLoss{percent: 4}, 0
 	call.runUntil(2*time.Second, call.isLossy)
 	assert.NotZero(t, call.firstLossAt)
-	assert.LessOrEqual(t, call.probeCount, cleanProbeCount+trainLength)
+	assert.LessOrEqual(t, call.probeCount, cleanProbeCount+testBurstLength)
 }
 
 var lossSeeds = flag.Uint64("loss-seeds", 0, "number of seeds for TestLossStatistics")
 
-// TestLossStatistics prints how long a verdict on one path takes. A minute means that there was none.
+// TestLossStatistics prints how long detection on one path takes. A minute means that there was none.
 func TestLossStatistics(t *testing.T) {
 	if *lossSeeds == 0 {
 		t.Skip("it takes a minute; run it with -loss-seeds")

@@ -12,7 +12,8 @@ type Measurement struct {
 	Provider wire.ProviderID
 	// State is health.Down only once the failure cannot be a false alarm, so that one causes no epoch.
 	Quality health.State
-	// IsSuspect means that the peer has fallen silent on the path, and no probe has been answered since.
+	Reason  health.Reason
+	// IsSuspect means that the peer's probe is overdue on the path, and no probe has been answered since.
 	IsSuspect bool
 	// RawDelay is the base delay, the offset between the two clocks included.
 	RawDelay wire.Timestamp
@@ -40,9 +41,11 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		if roundTrip == Never {
 			roundTrip = current.delay.roundTrip
 		}
+		reason := l.getConfirmedReason(now, current)
 		measurements = append(measurements, Measurement{
 			Provider:        current.provider,
-			Quality:         l.getConfirmedState(now, current),
+			Quality:         reason.State(),
+			Reason:          reason,
 			IsSuspect:       current.isSuspect(),
 			RawDelay:        current.delay.getConfirmedBase(),
 			DelayExcess:     current.delay.getExcessBound(),
@@ -62,9 +65,9 @@ func (p *path) isStillHeard(now time.Duration) bool {
 	return p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
 }
 
-func (l *Link) getConfirmedState(now time.Duration, p *path) health.State {
-	if !p.liveness.isAlive && now < p.getConfirmationTime() && !l.isPortDown(p) && l.hasAlivePath() {
-		return l.rankWorkingPath(now, p)
+func (l *Link) getConfirmedReason(now time.Duration, p *path) health.Reason {
+	if !p.isAlive() && now < p.getConfirmationTime() && !l.isPortDown(p) && l.hasAlivePath() {
+		return l.getWorkingReason(now, p)
 	}
-	return l.rankPath(now, p)
+	return l.getReason(now, p)
 }

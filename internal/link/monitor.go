@@ -10,26 +10,30 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// Monitor holds what all links of one node have in common: its ports, its own lateness and its
-// probe budget. It is safe for concurrent use, and the zero value is ready.
+// Monitor holds what all links of one node have in common: its ports, its own scheduling delay and its
+// scheduler. It is safe for concurrent use, and the zero value is ready.
 type Monitor struct {
 	// Scheduler admits the control datagrams of all links.
 	Scheduler scheduler.Scheduler
 
-	ports           [wire.MaxProviders]port
-	portVersion     atomic.Uint64
-	lateness        peak
+	pool
+	schedulingDelay peak
 	expeditedAt     atomicTime
 	overflowAt      atomicTime
 	alarmCount      atomic.Uint64
 	falseAlarmCount atomic.Uint64
+}
+
+// pool is the evidence that links share because they cross the same providers.
+type pool struct {
+	ports       [wire.MaxProviders]port
+	portVersion atomic.Uint64
 	// These are when a healthy path to a PoP, or to an edge, last lost consecutive datagrams.
 	backboneBurstAt, accessBurstAt atomicTime
 	// backgroundLossAt is when a backbone path that is certainly clean last had a gap.
 	backgroundLossAt atomicTime
-	// narrowAt is when a backbone path last turned out to be narrow.
-	narrowAt                 atomicTime
-	steadyBudget, testBudget probeBudget
+	// mtuLimitedAt is when a backbone path last turned out to be MTU-limited.
+	mtuLimitedAt atomicTime
 
 	mutex sync.Mutex
 }
@@ -43,10 +47,10 @@ type port struct {
 	recoveredAt atomicTime
 	releaseAt   atomicTime
 
-	backbone, access portSweeps
+	backbone, access portCorrelators
 
-	// These are guarded by Monitor.mutex.
-	damper     health.Health
+	// These are guarded by pool.mutex.
+	health     health.Health
 	failedLink *Link
 	failedBy   time.Duration
 }
@@ -57,7 +61,7 @@ func (t *atomicTime) load() time.Duration       { return time.Duration(t.nanosec
 func (t *atomicTime) store(value time.Duration) { t.nanoseconds.Store(int64(value)) }
 
 // reportFailure notes that a path has delivered nothing since failedBy, unlike another one to the same peer.
-func (m *Monitor) reportFailure(now, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
+func (m *pool) reportFailure(now, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
 	m.reportOverdue(now, provider, reporter)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -68,27 +72,27 @@ func (m *Monitor) reportFailure(now, failedBy time.Duration, provider wire.Provi
 
 // reportOverdue notes an overdue acknowledgement. It takes the port down if the path to another
 // peer has failed, and no peer has received a datagram that was sent since.
-func (m *Monitor) reportOverdue(now time.Duration, provider wire.ProviderID, reporter *Link) {
+func (m *pool) reportOverdue(now time.Duration, provider wire.ProviderID, reporter *Link) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	suspect := &m.ports[provider]
 	if suspect.failedBy > suspect.confirmedAt.load() && suspect.failedLink != reporter && !suspect.isDown.Swap(true) {
-		suspect.damper.RecordFault(now, health.TimedOut)
+		suspect.health.RecordFault(now, health.TimedOut)
 		m.portVersion.Add(1)
 	}
 }
 
 // confirmPort notes that a datagram sent at sentAt arrived, and returns when the port's last
 // outage ended.
-func (m *Monitor) confirmPort(now, sentAt time.Duration, provider wire.ProviderID) time.Duration {
+func (m *pool) confirmPort(now, sentAt time.Duration, provider wire.ProviderID) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	confirmed := &m.ports[provider]
 	confirmed.confirmedAt.store(max(sentAt, confirmed.confirmedAt.load()))
 	if confirmed.isDown.Load() && sentAt > confirmed.failedBy {
-		if confirmed.damper.RecordRecovery(now, sentAt, health.HoldDown) {
+		if confirmed.health.RecordRecovery(now, sentAt, health.HoldDown) {
 			confirmed.recoveredAt.store(sentAt)
-			confirmed.releaseAt.store(confirmed.damper.ReleaseTime())
+			confirmed.releaseAt.store(confirmed.health.ReleaseTime())
 		}
 		confirmed.isDown.Store(false)
 		m.portVersion.Add(1)
@@ -97,7 +101,7 @@ func (m *Monitor) confirmPort(now, sentAt time.Duration, provider wire.ProviderI
 }
 
 // IsPortDown reports whether nothing that the node sends on provider arrives.
-func (m *Monitor) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
+func (m *pool) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
 
 // HasExpeditedTraffic reports whether the node has sent any within expeditedMemory.
 func (m *Monitor) HasExpeditedTraffic(now time.Duration) bool {
@@ -105,7 +109,7 @@ func (m *Monitor) HasExpeditedTraffic(now time.Duration) bool {
 }
 
 // PortVersion changes when a port fails or recovers. Every link must then be polled.
-func (m *Monitor) PortVersion() uint64 { return m.portVersion.Load() }
+func (m *pool) PortVersion() uint64 { return m.portVersion.Load() }
 
 // RecordOverflow notes that the node's own receive buffer has dropped datagrams.
 func (m *Monitor) RecordOverflow(now time.Duration) { m.overflowAt.store(now) }
@@ -119,14 +123,14 @@ func (m *Monitor) CountAlarms() (alarmCount, falseAlarmCount uint64) {
 
 func (l *Link) getBurstTime() *atomicTime {
 	if l.profile.Backbone {
-		return &l.monitor.backboneBurstAt
+		return &l.pool.backboneBurstAt
 	}
-	return &l.monitor.accessBurstAt
+	return &l.pool.accessBurstAt
 }
 
-func (l *Link) getSweeps(p *path) *portSweeps {
+func (l *Link) getCorrelators(p *path) *portCorrelators {
 	if l.profile.Backbone {
-		return &l.monitor.ports[p.provider].backbone
+		return &l.pool.ports[p.provider].backbone
 	}
-	return &l.monitor.ports[p.provider].access
+	return &l.pool.ports[p.provider].access
 }

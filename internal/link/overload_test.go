@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -29,29 +30,27 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 }
 
 // The peer answers only now and then, so each of its answers is followed by another check.
-func TestOverloadLimitsTheProbesOfRepeatedChecks(t *testing.T) {
-	const start, secondCount = time.Hour, 20
-	countProbes := func(isOverflowing bool, answerInterval time.Duration) (probeCount int) {
+func TestRepeatedChecksStayWithinThePeersGrant(t *testing.T) {
+	const start, duration = time.Hour, time.Minute
+	countProbes := func(grant int, answerInterval time.Duration) (probeCount float64) {
 		checked := New(&Monitor{}, 0)
 		checked.SetProviders(bothProviders, 0)
-		for now := start; now < start+secondCount*time.Second; now += Tick {
-			if isOverflowing {
-				checked.monitor.RecordOverflow(now)
-			}
+		for now := start; now < start+duration; now += Tick {
 			if now%answerInterval == 0 {
 				checked.acknowledgeBoth(now, 0, now, now)
+				checked.account.SetGrant(grant)
 				checked.CheckPaths()
 			}
 			var actions Actions
 			checked.Poll(now+Tick/2, now+Tick/2, &actions)
-			probeCount += actions.Probes[0].DatagramCount + actions.Probes[1].DatagramCount
+			probeCount += float64(actions.Probes[0].DatagramCount + actions.Probes[1].DatagramCount)
 		}
 		return probeCount
 	}
-	const budget = (overloadCheckBurst + overloadCheckRate*secondCount) / ordinaryCheckCost
-	assert.Greater(t, countProbes(false, time.Second), 5*budget)
-	assert.InDelta(t, budget, countProbes(true, time.Second/2), 1)
-	assert.LessOrEqual(t, countProbes(true, time.Second), budget+secondCount*bothProviders.Len(), "each silence over maxStall adds a probe per path")
+	grantedCount := (duration + scheduler.BurstDuration).Seconds()
+	assert.Greater(t, countProbes(1000, time.Second), 5*grantedCount)
+	assert.LessOrEqual(t, countProbes(1, maxCheckWait), grantedCount)
+	assert.LessOrEqual(t, countProbes(1, time.Second), grantedCount*(1+scheduler.LivenessRate))
 }
 
 func TestPeerThatDiesDuringAnOverloadIsDownWithinASecond(t *testing.T) {
@@ -59,10 +58,8 @@ func TestPeerThatDiesDuringAnOverloadIsDownWithinASecond(t *testing.T) {
 	dying := New(&Monitor{}, 0)
 	dying.SetProviders(bothProviders, 0)
 	dying.acknowledgeBoth(start, 0, start, start)
-	dying.monitor.RecordOverflow(start)
-	for range overloadCheckBurst {
-		dying.admitCheckProbe(start)
-	}
+	dying.account.SetGrant(1)
+	dying.admitProbes(start, scheduler.Repair, 100)
 	for now := start + Tick; now < start+time.Second; now += Tick {
 		dying.RecordSend(now, 0, wire.AckNormal, 200)
 		dying.Poll(now, now, &Actions{})

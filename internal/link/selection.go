@@ -15,14 +15,15 @@ const reselectionGain = 5 * time.Millisecond
 type Selection uint64
 
 const (
-	selectionNarrowShift  = 8
-	selectionFirstShift   = 16
-	selectionSecondShift  = 20
-	selectionQualityShift = 24
-	selectionHeldShift    = 32
-	selectionSilent       = 1 << 29
-	selectionInDoubt      = 1 << 30
-	selectionPeerHoldDown = 1 << 31
+	selectionMTULimitedShift = 8
+	selectionFirstShift      = 16
+	selectionSecondShift     = 20
+	selectionQualityShift    = 24
+	selectionHeldShift       = 32
+	selectionProbeOverdue    = 1 << 28
+	selectionUnresponsive    = 1 << 29
+	selectionInDoubt         = 1 << 30
+	selectionPeerHoldDown    = 1 << 31
 )
 
 // State returns the state of the link's best path.
@@ -35,9 +36,12 @@ func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0
 // IsInDoubt reports whether an acknowledgement is overdue on the best path, and another path works.
 func (s Selection) IsInDoubt() bool { return s&selectionInDoubt != 0 }
 
-// IsUnresponsive reports whether the peer has stopped acknowledging expedited traffic or heartbeats, and is not
+// IsUnresponsive reports whether the peer has stopped acknowledging expedited traffic, steady traffic or heartbeats, and is not
 // yet known to be down.
-func (s Selection) IsUnresponsive() bool { return s&selectionSilent != 0 }
+func (s Selection) IsUnresponsive() bool { return s&selectionUnresponsive != 0 }
+
+// IsProbeOverdue reports whether the peer's scheduled probes are overdue on at least two paths that are not down.
+func (s Selection) IsProbeOverdue() bool { return s&selectionProbeOverdue != 0 }
 
 // SelectProvider returns preferred, unless another path has a better state. Otherwise it returns
 // the best provider for copy 0 of a packet, and another one for copy 1.
@@ -58,7 +62,7 @@ func (s Selection) IsHeldDown(provider wire.ProviderID) bool {
 
 // IsMTULimited reports whether the path on provider may drop full-size datagrams.
 func (s Selection) IsMTULimited(provider wire.ProviderID) bool {
-	return ProviderSet(s >> selectionNarrowShift).Contains(provider)
+	return ProviderSet(s >> selectionMTULimitedShift).Contains(provider)
 }
 
 // AvoidOverloadedPath moves calls off a path whose queue overflows, for as long as the controller
@@ -70,40 +74,50 @@ func (l *Link) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) 
 	}
 }
 
-func (l *Link) delivers(p *path) bool { return p.liveness.isAlive && !l.isPortDown(p) }
+func (l *Link) delivers(p *path) bool { return p.isAlive() && !l.isPortDown(p) }
 
 // isPortDown reports whether the port at either end of p is known to be down.
 func (l *Link) isPortDown(p *path) bool {
-	return l.monitor.IsPortDown(p.provider) || p.liveness.isPeerPortDown
+	return l.pool.IsPortDown(p.provider) || p.liveness.isPeerPortDown
 }
 
 func (l *Link) getReleaseTime(p *path) time.Duration {
-	return max(p.liveness.damper.ReleaseTime(), l.peerDamper.ReleaseTime(), l.monitor.ports[p.provider].releaseAt.load())
+	return max(p.liveness.health.ReleaseTime(), l.peerHealth.ReleaseTime(), l.pool.ports[p.provider].releaseAt.load())
 }
 
-func (l *Link) rankPath(now time.Duration, p *path) health.State {
+func (l *Link) getState(now time.Duration, p *path) health.State { return l.getReason(now, p).State() }
+
+// getReason returns the worst that any detector knows of p.
+func (l *Link) getReason(now time.Duration, p *path) health.Reason {
 	switch {
-	case !p.liveness.isAlive:
-		return health.Down
+	case !p.isAlive():
+		return p.liveness.health.GetReason(now)
 	case l.isPortDown(p):
-		return health.Suspect
+		return health.PortDown
 	}
-	return l.rankWorkingPath(now, p)
+	return l.getWorkingReason(now, p)
 }
 
-func (l *Link) rankWorkingPath(now time.Duration, p *path) health.State {
+func (l *Link) getWorkingReason(now time.Duration, p *path) health.Reason {
 	switch {
 	case l.isLossy(p):
-		return health.Lossy
-	case p.size.isNarrow():
-		return health.MTULimited
+		return health.PacketLoss
+	case p.size.isMTULimited():
+		return health.SmallMTU
 	case now < l.getReleaseTime(p):
-		return health.Recovering
-	case p.isDrained || p.liveness.isPeerPortHeldDown || now < max(p.delay.stepEnd, p.overloadedUntil) || now < p.loss.avoidUntil,
-		(p.size.mayBeNarrow() || p.isSuspect()) && !p.carriesExpedited(now):
-		return health.Avoided
+		return health.HeldDown
+	case p.isDrained:
+		return health.Drained
+	case p.liveness.isPeerPortHeldDown:
+		return health.PortHeldDown
+	case now < p.delay.stepEnd:
+		return health.DelayStep
+	case now < p.overloadedUntil:
+		return health.Congested
+	case now < p.loss.avoidUntil, (p.size.mayBeMTULimited() || p.isSuspect()) && !p.carriesExpedited(now):
+		return health.MissedProbe
 	}
-	return health.Healthy
+	return health.NoFault
 }
 
 // updateSelection chooses the providers, and returns when time alone next changes the choice.
@@ -119,17 +133,20 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	first := l.findBestPath(now, incumbent, nil)
 	second := l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), first)
-	state, next := l.rankPath(now, first), Never
-	var acceptable, narrow, held ProviderSet
+	state, next := l.getState(now, first), Never
+	var acceptable, mtuLimited, held, overdue ProviderSet
 	for _, current := range l.paths {
-		switch l.rankPath(now, current) {
+		switch l.getState(now, current) {
 		case state:
 			acceptable.Add(current.provider)
 		case health.Recovering:
 			held.Add(current.provider)
 		}
-		if current.size.mayBeNarrow() {
-			narrow.Add(current.provider)
+		if current.size.mayBeMTULimited() {
+			mtuLimited.Add(current.provider)
+		}
+		if current.isProbeOverdue() && current.isAlive() {
+			overdue.Add(current.provider)
 		}
 		for _, changeAt := range [...]time.Duration{l.getReleaseTime(current), current.delay.stepEnd, current.overloadedUntil, current.loss.avoidUntil, current.getConfirmationTime()} {
 			if changeAt > now {
@@ -137,16 +154,19 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 			}
 		}
 	}
-	l.selection = Selection(acceptable) | Selection(narrow)<<selectionNarrowShift |
+	l.selection = Selection(acceptable) | Selection(mtuLimited)<<selectionMTULimitedShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
 		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift
 	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
 		l.selection |= selectionInDoubt
 	}
-	if l.check.isSilent && (l.heartbeat != NoHeartbeat || l.hasExpeditedTraffic(now)) {
-		l.selection |= selectionSilent
+	if overdue.Len() >= 2 {
+		l.selection |= selectionProbeOverdue
 	}
-	if releaseAt := l.peerDamper.ReleaseTime(); now < releaseAt {
+	if l.check.isUnresponsive && (l.isActive(now) || l.hasExpeditedTraffic(now)) {
+		l.selection |= selectionUnresponsive
+	}
+	if releaseAt := l.peerHealth.ReleaseTime(); now < releaseAt {
 		l.selection |= selectionPeerHoldDown
 		next = min(next, releaseAt)
 	}
@@ -170,7 +190,7 @@ func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, exclud
 		if best.provider == incumbent {
 			requiredGain = reselectionGain
 		}
-		state, bestState := l.rankPath(now, candidate), l.rankPath(now, best)
+		state, bestState := l.getState(now, candidate), l.getState(now, best)
 		if state > bestState ||
 			state == bestState && state != health.Down && best.delay.getBase().Sub(candidate.delay.getBase()) > requiredGain {
 			best = candidate

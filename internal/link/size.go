@@ -3,10 +3,11 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// LimitedMTU is the MTU that senders assume for a narrow path.
+// LimitedMTU is the MTU that senders assume for an MTU-limited path.
 const LimitedMTU = 1000
 
 const (
@@ -17,26 +18,26 @@ const (
 	// it carries large datagrams, or when it or a related path has lost a datagram.
 	idleSizeProbeInterval   = time.Minute
 	activeSizeProbeInterval = time.Second
-	narrowMissCount         = 3
-	// sweepInterval is the least time between a path's probes that are due to other narrow paths.
-	sweepInterval = 3 * time.Second
+	mtuLimitedMissCount     = 3
+	// relatedProbeInterval is the least time between a path's probes that are due to other MTU-limited paths.
+	relatedProbeInterval = 3 * time.Second
 )
 
-// sizeDetector finds a narrow path: one that delivers small datagrams and drops full-size ones.
+// sizeDetector finds an MTU-limited path: one that delivers small datagrams and drops full-size ones.
 type sizeDetector struct {
 	nextProbeAt, lastProbeAt time.Duration
-	// isAwaiting means that the last probe is not judged yet, and mayCauseGap that it is not known
+	// isAwaiting means that the last probe is not evaluated yet, and mayCauseGap that it is not known
 	// to have arrived and no counter gap has been attributed to it.
 	isAwaiting, mayCauseGap bool
 	// An urgent probe is followed by a small one, whose acknowledgement tells whether the padded one
-	// arrived. Any other is judged by the next scheduled probe.
+	// arrived. Any other is evaluated by the next scheduled probe.
 	isUrgent, needsFollowUp bool
 	missCount               int
 }
 
-func (d *sizeDetector) isNarrow() bool { return d.missCount >= narrowMissCount }
+func (d *sizeDetector) isMTULimited() bool { return d.missCount >= mtuLimitedMissCount }
 
-func (d *sizeDetector) mayBeNarrow() bool { return d.missCount > 0 }
+func (d *sizeDetector) mayBeMTULimited() bool { return d.missCount > 0 }
 
 func (d *sizeDetector) requestProbe(now time.Duration, isUrgent bool) {
 	d.nextProbeAt = min(d.nextProbeAt, max(now, d.lastProbeAt+activeSizeProbeInterval))
@@ -45,11 +46,11 @@ func (d *sizeDetector) requestProbe(now time.Duration, isUrgent bool) {
 
 func (d *sizeDetector) recordProbe(now, nextProbeAt time.Duration) {
 	d.lastProbeAt, d.nextProbeAt, d.isAwaiting, d.mayCauseGap = now, nextProbeAt, true, true
-	d.needsFollowUp = !d.isNarrow() && (d.isUrgent || d.missCount > 0)
+	d.needsFollowUp = !d.isMTULimited() && (d.isUrgent || d.missCount > 0)
 }
 
-// handleAck judges the last padded probe once a datagram that was sent after it has arrived. It
-// reports whether the path has just turned out to be narrow.
+// handleAck evaluates the last padded probe once a datagram that was sent after it has arrived. It
+// reports whether the path has just turned out to be MTU-limited.
 func (d *sizeDetector) handleAck(now, sentAt time.Duration, fullSizeAge uint8) bool {
 	// Send times are rounded, and a datagram may overtake one that left just before it.
 	const margin = Tick / 4
@@ -59,15 +60,15 @@ func (d *sizeDetector) handleAck(now, sentAt time.Duration, fullSizeAge uint8) b
 		d.isAwaiting, d.mayCauseGap, d.needsFollowUp, d.missCount = false, false, false, 0
 	case d.isAwaiting && !d.needsFollowUp && sentAt > d.lastProbeAt+margin:
 		d.isAwaiting = false
-		if d.missCount++; !d.isNarrow() {
+		if d.missCount++; !d.isMTULimited() {
 			d.nextProbeAt = now
 		}
-		return d.missCount == narrowMissCount
+		return d.missCount == mtuLimitedMissCount
 	}
 	return false
 }
 
-// discountProbe removes the loss of a padded probe from samples: a narrow path is not lossy.
+// discountProbe removes the loss of a padded probe from samples: an MTU-limited path is not lossy.
 func (d *sizeDetector) discountProbe(samples lossSamples) lossSamples {
 	if !d.mayCauseGap || samples.lostCount <= 0 {
 		return samples
@@ -76,8 +77,8 @@ func (d *sizeDetector) discountProbe(samples lossSamples) lossSamples {
 	return lossSamples{samples.sentCount - 1, samples.lostCount - 1, min(samples.gapCount, samples.lostCount-1)}
 }
 
-// evaluateSizeProbe also probes the link's other paths when one is narrow, and after them all paths of
-// the backbone, so that traffic does not find the other narrow ones in turn.
+// evaluateSizeProbe also probes the link's other paths when one is MTU-limited, and after them all paths of
+// the backbone, so that traffic does not find the other MTU-limited ones in turn.
 func (l *Link) evaluateSizeProbe(now time.Duration, acked *path, fullSizeAge uint8) {
 	state := &acked.size
 	if state.handleAck(now, acked.confirmedAt, fullSizeAge) {
@@ -85,12 +86,23 @@ func (l *Link) evaluateSizeProbe(now time.Duration, acked *path, fullSizeAge uin
 			sibling.size.requestProbe(now, state.isUrgent)
 		}
 		if l.profile.Backbone {
-			l.monitor.narrowAt.store(now)
+			l.pool.mtuLimitedAt.store(now)
 		}
 	}
-	if l.profile.Backbone && l.monitor.narrowAt.load() > state.lastProbeAt+sweepInterval {
+	if l.profile.Backbone && l.pool.mtuLimitedAt.load() > state.lastProbeAt+relatedProbeInterval {
 		state.requestProbe(now, false)
 	}
+}
+
+// admitSizeProbe also charges the probe that follows.
+func (l *Link) admitSizeProbe(now time.Duration, state *sizeDetector) bool {
+	if !state.isUrgent && !state.mayBeMTULimited() {
+		return l.admitProbes(now, scheduler.Measurement, 1)
+	}
+	if l.hasTraffic(now) {
+		return l.admitProbes(now, scheduler.Detection, 2)
+	}
+	return l.admitProbes(now, scheduler.Measurement, 2)
 }
 
 func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions) {
@@ -98,12 +110,12 @@ func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions)
 		return
 	}
 	state := &current.size
-	if now >= state.nextProbeAt && (l.isOverloaded(now) && !l.hasTraffic(now) || !l.admitCheckProbe(now)) {
+	if now >= state.nextProbeAt && !l.admitSizeProbe(now, state) {
 		state.nextProbeAt = now + activeSizeProbeInterval
 	}
 	if now >= state.nextProbeAt {
 		request, nextProbeAt := wire.AckNone, l.getNextSlot(now, current, idleSizeProbeInterval)
-		if state.isNarrow() && (l.profile.Backbone || l.hasTraffic(now)) {
+		if state.isMTULimited() && (l.profile.Backbone || l.hasTraffic(now)) {
 			request, nextProbeAt = wire.AckNormal, now+activeSizeProbeInterval
 		}
 		state.recordProbe(now, nextProbeAt)

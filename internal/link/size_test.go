@@ -22,7 +22,7 @@ func TestConsecutiveMissesMakeAPathNarrow(t *testing.T) {
 	for index, fullSizeAge := range []uint8{missed, missed, arrived, missed, missed, missed, missed, arrived} {
 		isNew := exchangeSizeProbe(&detector, time.Hour+time.Duration(index)*time.Second, fullSizeAge)
 		assert.Equal(t, index == 5, isNew, "probe %d", index)
-		assert.Equal(t, index == 5 || index == 6, detector.isNarrow(), "probe %d", index)
+		assert.Equal(t, index == 5 || index == 6, detector.isMTULimited(), "probe %d", index)
 	}
 }
 
@@ -30,7 +30,7 @@ func TestEarlierDatagramDoesNotResolveASizeProbe(t *testing.T) {
 	var detector sizeDetector
 	detector.recordProbe(time.Hour, Never)
 	detector.handleAck(time.Hour+Tick, time.Hour-Tick, maxFullSizeAge)
-	assert.False(t, detector.mayBeNarrow())
+	assert.False(t, detector.mayBeMTULimited())
 }
 
 func TestLostSizeProbeIsDiscountedOnce(t *testing.T) {

@@ -6,6 +6,11 @@ import (
 
 // AdmitControl reports whether the node's scheduler lets one datagram without a customer packet leave
 // for recipient now, directly or through other PoPs, and charges it if so.
-func (w *Worker) AdmitControl(_ *Peer, priority scheduler.Priority) bool {
-	return w.node.Monitor.Scheduler.Admit(w.now, priority, 1)
+func (w *Worker) AdmitControl(recipient *Peer, priority scheduler.Priority) bool {
+	return w.node.Monitor.Scheduler.Admit(w.now, recipient.link.Account(), scheduler.Request{Priority: priority, DatagramCount: 1})
+}
+
+// countReply is for the one datagram that answers a larger one outside a session.
+func (n *Node) countReply() {
+	n.Monitor.Scheduler.Admit(0, nil, scheduler.Request{Priority: scheduler.Periodic, DatagramCount: 1})
 }

@@ -19,7 +19,7 @@ type MemberEndpoint struct {
 // ParseMembers returns the members of a PoP that have joined. A port without a valid address has no path.
 func ParseMembers(endpoint *vasterlinev1.PopEndpoint) (members []MemberEndpoint) {
 	for _, listed := range endpoint.ListMembers() {
-		parsed := MemberEndpoint{Index: wire.MemberIndex(listed.GetIndex()), IsDrained: listed.GetDrained()}
+		parsed := MemberEndpoint{PeerConfig: PeerConfig{Name: endpoint.GetName()}, Index: wire.MemberIndex(listed.GetIndex()), IsDrained: listed.GetDrained()}
 		if copy(parsed.PublicKey[:], listed.GetPublicKey()) < len(parsed.PublicKey) || listed.GetIndex() >= wire.MaxMembers ||
 			len(listed.GetAddresses()) != len(endpoint.GetPorts()) {
 			continue

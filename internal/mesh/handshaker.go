@@ -6,9 +6,13 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -30,6 +34,8 @@ type handshaker struct {
 	relayed        chan relayedMessage
 	sourceSeed     maphash.Seed
 	queuedBySource []atomic.Int32
+	refusals       scheduler.Account
+	refusalLog     rate.Sometimes
 }
 
 type relayedMessage struct {
@@ -41,14 +47,17 @@ func newHandshaker(node *Node) *handshaker {
 	if node.options.AdmitPeer == nil {
 		return &handshaker{node: node, ownTasks: make(chan func(), initiatorQueueSize)}
 	}
-	return &handshaker{
+	created := &handshaker{
 		node:           node,
 		ownTasks:       make(chan func(), responderQueueSize),
 		initiations:    make(chan func(), responderQueueSize),
 		relayed:        make(chan relayedMessage, responderQueueSize),
 		sourceSeed:     maphash.MakeSeed(),
 		queuedBySource: make([]atomic.Int32, responderQueueSize),
+		refusalLog:     rate.Sometimes{Interval: refusalLogInterval},
 	}
+	created.refusals.SetGrant(refusalGrant)
+	return created
 }
 
 func trySend[T any](queue chan<- T, value T) bool {
@@ -94,9 +103,9 @@ func (h *handshaker) createInitiation(peer *Peer) {
 	if !peer.initiation.isRequested {
 		return
 	}
-	attemptCount := peer.initiation.attemptCount
+	attempts := peer.initiation.attempts
 	peer.cancelInitiation()
-	peer.initiation = initiation{handshake: handshake, message: message, index: hello.Index, createdAt: h.node.Now(), attemptCount: attemptCount}
+	peer.initiation = initiation{handshake: handshake, message: message, index: hello.Index, createdAt: h.node.Now(), attempts: attempts}
 	table := &h.node.sessions
 	table.update(func() { table.initiators[hello.Index] = peer })
 }
@@ -151,8 +160,10 @@ func (h *handshaker) enqueueInitiation(datagram []byte, source Address) drop.Rea
 	case h.initiations == nil:
 		return drop.WrongRole
 	case !session.VerifyMAC(datagram, h.node.publicKey):
+		h.refuseInitiation(datagram, source, wire.RefusedWrongKey)
 		return drop.Forged
 	case len(datagram) == session.EchoRequestSize:
+		h.node.countReply()
 		h.sendMessage(session.NewEchoReply(datagram), source)
 		return drop.None
 	}
@@ -175,9 +186,13 @@ func (h *handshaker) answerInitiation(message string, source Address) drop.Reaso
 	if answered == nil {
 		var reason drop.Reason
 		if answered, reason = h.acceptInitiation(message); reason != drop.None {
+			if reason == drop.UnknownPeer {
+				h.refuseInitiation([]byte(message), source, wire.RefusedUnknownKey)
+			}
 			return reason
 		}
 	}
+	h.node.countReply()
 	if source.Remote.IsValid() {
 		h.sendMessage(answered.response, source)
 	} else if answered.peer.role == RoleNeighbor && trySend(h.relayed, relayedMessage{answered.peer, answered.response}) {

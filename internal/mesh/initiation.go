@@ -5,18 +5,16 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
-	retransmitInterval = 250 * time.Millisecond
-	// After a minute the peer is gone for maintenance or for good.
-	slowRetransmitInterval = time.Second
-	fastAttemptCount       = 240
-	// The first attempts use every provider. Later ones take turns, because all sites of a dead
-	// PoP are retransmitting.
-	parallelAttemptCount = 2
+	// Retransmissions back off from retransmitInterval to maxRetransmitInterval, less up to a quarter of jitter.
+	retransmitInterval, maxRetransmitInterval = 250 * time.Millisecond, time.Second
+	// After unansweredAttemptCount attempts, which take about 3 s, a handshake counts as failed.
+	unansweredAttemptCount = 6
 	// initiationLifetime bounds how long one ephemeral key is retransmitted.
 	initiationLifetime = 10 * time.Second
 
@@ -31,9 +29,17 @@ type initiation struct {
 	index     uint32
 	createdAt time.Duration
 	// isRequested means that the handshake goroutine has been asked for a new message.
-	isRequested   bool
+	isRequested bool
+	attempts
+}
+
+// attempts outlives the message of an initiation.
+type attempts struct {
 	attemptCount  int
 	nextAttemptAt time.Duration
+	// err was last confirmed at failedAt.
+	err      error
+	failedAt time.Duration
 }
 
 // getHandshakeTime returns when a handshake is next needed.
@@ -62,22 +68,17 @@ func (p *Peer) pollInitiation(worker *Worker) (message []byte, nextPollAt time.D
 	if now < state.nextAttemptAt {
 		return nil, state.nextAttemptAt
 	}
-	addresses := make([]Address, 0, wire.MaxProviders)
-	for _, address := range p.addresses {
-		if address.Remote.IsValid() {
-			addresses = append(addresses, address)
-		}
+	if state.attemptCount >= unansweredAttemptCount && now-state.failedAt > initiationLifetime {
+		p.setHandshakeError(now, errUnanswered)
 	}
-	for index, address := range addresses {
-		if state.attemptCount < parallelAttemptCount || index == state.attemptCount%len(addresses) {
+	// The providers take turns to be first, in case the scheduler refuses the later ones.
+	for index := range p.addresses {
+		if address := p.addresses[(index+state.attemptCount)%len(p.addresses)]; address.Remote.IsValid() && worker.AdmitControl(p, scheduler.Liveness) {
 			worker.messages = append(worker.messages, address.buildMessage(state.message, len(state.message)))
 		}
 	}
-	state.attemptCount++
-	state.nextAttemptAt = now + retransmitInterval
-	if state.attemptCount > fastAttemptCount {
-		state.nextAttemptAt = now + slowRetransmitInterval
-	}
+	interval := min(retransmitInterval*time.Duration(max(state.attemptCount, 1)), maxRetransmitInterval)
+	state.attemptCount, state.nextAttemptAt = state.attemptCount+1, now+interval-p.node.drawDuration(interval/4)
 	return state.message, state.nextAttemptAt
 }
 
@@ -98,6 +99,7 @@ func (w *Worker) handleReset(remoteIndex uint32) drop.Reason {
 // sendReset answers only checks, so its rate is that of probes and not of customer traffic.
 func (w *Worker) sendReset(header wire.Header, source Address) {
 	if header.AckRequest == wire.AckImmediate && source.Remote.IsValid() && w.backbone != nil {
+		w.node.countReply()
 		reset := wire.NewReset(header.Session)
 		w.messages = append(w.messages, source.buildMessage(reset, len(reset)))
 	}

@@ -8,9 +8,11 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -44,6 +46,8 @@ type Options struct {
 	FindPayloadKeys func(wire.RouteHeader) *session.Session
 	// Environment is nil outside tests.
 	Environment Environment
+	// Logger, if set, gets the causes of failed handshakes.
+	Logger *slog.Logger
 }
 
 // Node is one PoP's or edge's end of all its sessions.
@@ -83,6 +87,7 @@ func NewNode(options Options) *Node {
 	if options.Environment == nil {
 		options.Environment = systemEnvironment{}
 	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	random := rand.New(options.Environment)
 	node := &Node{
 		options:     options,
@@ -172,6 +177,7 @@ func (n *Node) RemovePeer(peer *Peer) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.isRemoved = true
+	peer.link.Close()
 	peer.current.Store(nil)
 	peer.selection.Store(0)
 	peer.cancelInitiation()

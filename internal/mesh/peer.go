@@ -45,6 +45,8 @@ func (a Address) buildMessage(data []byte, segmentSize int) udpio.Message {
 
 // PeerConfig describes the paths to a peer.
 type PeerConfig struct {
+	// Name is for the log.
+	Name               string
 	Profile            link.Profile
 	Providers, Drained link.ProviderSet
 	// Addresses is indexed by provider. It is ignored for RoleSite.
@@ -78,6 +80,7 @@ type Peer struct {
 	connectedAt   atomic.Int64
 
 	mutex       sync.Mutex
+	name        string
 	link        *link.Link
 	addresses   [wire.MaxProviders]Address
 	qualities   [wire.MaxProviders]link.Quality
@@ -94,6 +97,7 @@ type Peer struct {
 // Configure replaces the paths to the peer. Paths that remain keep their measurements.
 func (p *Peer) Configure(config *PeerConfig) {
 	p.mutex.Lock()
+	p.name = config.Name
 	p.link.SetProfile(config.Profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	if p.role != RoleSite {

@@ -3,7 +3,9 @@ package mesh
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -66,7 +68,7 @@ func (w *Worker) pollPeer(peer *Peer) {
 			probe = link.Probe{Request: probe.Request}
 		}
 	}
-	for provider, probes := range w.actions.LossTrains {
+	for provider, probes := range w.actions.Bursts {
 		if probes.DatagramCount > 0 {
 			w.trains.addTrain(Hop{Peer: peer, Provider: wire.ProviderID(provider), IsExpedited: true}).fillWithProbes(probes)
 		}
@@ -78,7 +80,7 @@ func (w *Worker) pollPeer(peer *Peer) {
 		relayed.finish(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)}).seal(&w.decoder.scratch)
 		w.backbone.RelayDatagram(peer, relayed.buffer)
 	}
-	if result.initiation != nil && peer.role == RoleNeighbor && peer.Selection().Quality() == link.Down {
+	if result.initiation != nil && peer.role == RoleNeighbor && peer.Selection().State() == health.Down && w.AdmitControl(peer, scheduler.Liveness) {
 		w.backbone.RelayDatagram(peer, result.initiation)
 	}
 	if result.hasChanged {
@@ -99,8 +101,9 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 	actions := &w.actions
 	peer.link.Poll(w.now, w.readAt, actions)
 	previous := link.Selection(peer.selection.Swap(uint64(actions.Selection)))
-	result.hasChanged = previous.Quality() != actions.Selection.Quality() || peer.qualities != actions.States ||
-		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering() || previous.IsSilent() != actions.Selection.IsSilent()
+	result.hasChanged = previous.State() != actions.Selection.State() || peer.qualities != actions.States ||
+		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering() || previous.IsUnresponsive() != actions.Selection.IsUnresponsive() ||
+		previous.IsProbeOverdue() != actions.Selection.IsProbeOverdue()
 	peer.qualities = actions.States
 
 	acked := actions.Relayed.Acks

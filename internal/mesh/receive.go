@@ -81,6 +81,13 @@ func (w *Worker) receiveDatagram(run *receiveRun, datagram []byte, decoded *deco
 	if decoded.session != nil { // A joined record may have overwritten the header.
 		return w.receiveData(run, len(datagram), decoded)
 	}
+	if refusal, ok := wire.ParseRefusal(datagram); ok {
+		return w.node.handshaker.enqueueRefusal(refusal)
+	}
+	if version, _, ok := wire.ParseInitiationStart(datagram); ok && version != wire.Version {
+		w.node.handshaker.refuseInitiation(datagram, run.source, wire.RefusedVersion)
+		return drop.UnknownVersion
+	}
 	switch wire.ParseDatagramType(datagram) {
 	case wire.DatagramData:
 		if len(datagram) < wire.HeaderSize+wire.TagSize {

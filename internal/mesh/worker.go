@@ -124,6 +124,9 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 			backlog = max(backlog, messages[index].Age)
 		}
 	}
+	if len(decoded.datagrams) > 0 && decoded.datagrams[0].header.Lane.IsExpedited() {
+		w.node.Monitor.Scheduler.RecordDelay(w.now, messages[0].Age)
+	}
 	// A worker that is late for its timers may have stalled between the reads of two sockets.
 	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
 	w.batchStartedAt = w.now

@@ -94,7 +94,7 @@ func (n *Node) selectProfile(remote *memberLink) link.Profile {
 	view := remote.pop.members.GetView()
 	switch {
 	case remote.pop == &n.siblings:
-		return link.Profile{ProbeInterval: siblingProbeInterval, Backbone: true}
+		return link.Profile{ProbeInterval: siblingProbeInterval, Backbone: true, IsLocal: true}
 	case (n.self.status.Load().IsDesignated || !n.hasSiblings()) && (view.Designated == remote.index || view.Claiming.Contains(remote.index)):
 		return link.Profile{ProbeInterval: link.BackboneProbeInterval, Backbone: true}
 	}

@@ -112,7 +112,7 @@ func New(options Options) (*Node, error) {
 	}
 	node.mesh = mesh.NewNode(mesh.Options{
 		PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment, AdmitPeer: node.admitUplink,
-		FindPayloadKeys: node.findPayloadKeys,
+		FindPayloadKeys: node.findPayloadKeys, Logger: options.Logger,
 		HandleForeignDatagram: func(datagram []byte, source mesh.Address) drop.Reason {
 			return node.routers.HandleDatagram(datagram, source)
 		},

@@ -2,30 +2,33 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
 // AckSize is the size of an encoded Ack.
-const AckSize = 24
+const AckSize = 27
 
 // MaxAckDuration is where the durations of an Ack saturate. They are in whole milliseconds.
 const MaxAckDuration = 255 * time.Millisecond
 
-// LossHint says that paths of a port, in one direction, have just become lossy or have recovered.
-type LossHint struct {
+const probeIntervalUnit = 100 * time.Millisecond
+
+// LossPrior says that paths of a port, in one direction, have just become lossy or have recovered.
+type LossPrior struct {
 	Scope      LossScope
 	IsRecovery bool
 }
 
 // GetScope returns the scope of a recovery or of its opposite.
-func (h LossHint) GetScope(isRecovery bool) LossScope {
+func (h LossPrior) GetScope(isRecovery bool) LossScope {
 	if h.IsRecovery != isRecovery {
 		return ScopeFewPaths
 	}
 	return h.Scope
 }
 
-// LossScope says how many paths a LossHint applies to.
+// LossScope says how many paths a LossPrior applies to.
 type LossScope uint8
 
 // Scopes. ScopeFewPaths includes none.
@@ -36,14 +39,14 @@ const (
 )
 
 const (
-	ackFlagsOffset     = 21
-	ackScopeMask       = 3
-	ackIsRecovery      = 4
-	ackIsReverseNarrow = 8
-	ackIsPortDown      = 16
-	ackIsOverflowing   = 32
-	ackIsUninterrupted = 64
-	ackIsPortHeldDown  = 128
+	ackFlagsOffset         = 21
+	ackScopeMask           = 3
+	ackIsRecovery          = 4
+	ackIsReverseMTULimited = 8
+	ackIsPortDown          = 16
+	ackIsOverflowing       = 32
+	ackIsUninterrupted     = 64
+	ackIsPortHeldDown      = 128
 )
 
 // Ack tells a peer what has arrived on one of its outbound paths. The counts are cumulative and
@@ -64,10 +67,10 @@ type Ack struct {
 	FullSizeAge uint8
 	// GapCount counts the gaps that LostCount sums.
 	GapCount uint8
-	// LossHint describes all paths into the receiver's port, which no one sender can observe.
-	LossHint LossHint
-	// IsReverseNarrow says that the gaps of the opposite path are lost full-size probes.
-	IsReverseNarrow bool
+	// LossPrior describes all paths into the receiver's port, which no one sender can observe.
+	LossPrior LossPrior
+	// IsReverseMTULimited says that the gaps of the opposite path are lost full-size probes.
+	IsReverseMTULimited bool
 	// IsPortDown tells an edge that the PoP's port on Provider has failed. An idle edge would
 	// otherwise learn it only from the loss of a packet.
 	IsPortDown bool
@@ -77,11 +80,15 @@ type Ack struct {
 	IsOverflowing bool
 	// IsUninterrupted says that the path has recently had no outage, however late its datagrams were read.
 	IsUninterrupted bool
-	// Lateness is the recent peak of how late the receiver has run.
-	Lateness time.Duration
+	// SchedulingDelay is the recent peak of how late the receiver has run.
+	SchedulingDelay time.Duration
 	// Backlog is how long before the latest datagram on any provider one may have arrived that the
 	// receiver has yet to read.
 	Backlog time.Duration
+	// RateGrant is how many control datagrams a second the receiver accepts from the sender.
+	RateGrant uint16
+	// ProbeInterval is the time between the receiver's scheduled probes of each path, or 0 if it sends none.
+	ProbeInterval time.Duration
 }
 
 // Encode writes the acknowledgement to the first AckSize bytes of value.
@@ -92,13 +99,15 @@ func (a Ack) Encode(value []byte) {
 	binary.BigEndian.PutUint32(value[9:], a.DatagramCount)
 	binary.BigEndian.PutUint32(value[13:], a.ByteCount)
 	binary.BigEndian.PutUint16(value[17:], a.LostCount)
-	value[19], value[20], value[ackFlagsOffset] = a.FullSizeAge, a.GapCount, byte(a.LossHint.Scope)
-	value[22], value[23] = byte(min(a.Lateness, MaxAckDuration).Milliseconds()), byte(min(a.Backlog, MaxAckDuration).Milliseconds())
-	if a.LossHint.IsRecovery {
+	value[19], value[20], value[ackFlagsOffset] = a.FullSizeAge, a.GapCount, byte(a.LossPrior.Scope)
+	value[22], value[23] = byte(min(a.SchedulingDelay, MaxAckDuration).Milliseconds()), byte(min(a.Backlog, MaxAckDuration).Milliseconds())
+	binary.BigEndian.PutUint16(value[24:], a.RateGrant)
+	value[26] = byte(min(a.ProbeInterval/probeIntervalUnit, math.MaxUint8))
+	if a.LossPrior.IsRecovery {
 		value[ackFlagsOffset] |= ackIsRecovery
 	}
-	if a.IsReverseNarrow {
-		value[ackFlagsOffset] |= ackIsReverseNarrow
+	if a.IsReverseMTULimited {
+		value[ackFlagsOffset] |= ackIsReverseMTULimited
 	}
 	if a.IsPortDown {
 		value[ackFlagsOffset] |= ackIsPortDown
@@ -120,21 +129,23 @@ func ParseAck(value []byte) (Ack, bool) {
 		return Ack{}, false
 	}
 	return Ack{
-		Provider:        ProviderID(value[0]),
-		SendTime:        Timestamp(binary.BigEndian.Uint32(value[1:])),
-		ReceiveTime:     Timestamp(binary.BigEndian.Uint32(value[5:])),
-		DatagramCount:   binary.BigEndian.Uint32(value[9:]),
-		ByteCount:       binary.BigEndian.Uint32(value[13:]),
-		LostCount:       binary.BigEndian.Uint16(value[17:]),
-		FullSizeAge:     value[19],
-		GapCount:        value[20],
-		LossHint:        LossHint{min(LossScope(value[ackFlagsOffset]&ackScopeMask), ScopeAllPaths), value[ackFlagsOffset]&ackIsRecovery != 0},
-		IsReverseNarrow: value[ackFlagsOffset]&ackIsReverseNarrow != 0,
-		IsPortDown:      value[ackFlagsOffset]&ackIsPortDown != 0,
-		IsPortHeldDown:  value[ackFlagsOffset]&ackIsPortHeldDown != 0,
-		IsUninterrupted: value[ackFlagsOffset]&ackIsUninterrupted != 0,
-		IsOverflowing:   value[ackFlagsOffset]&ackIsOverflowing != 0,
-		Lateness:        time.Duration(value[22]) * time.Millisecond,
-		Backlog:         time.Duration(value[23]) * time.Millisecond,
+		Provider:            ProviderID(value[0]),
+		SendTime:            Timestamp(binary.BigEndian.Uint32(value[1:])),
+		ReceiveTime:         Timestamp(binary.BigEndian.Uint32(value[5:])),
+		DatagramCount:       binary.BigEndian.Uint32(value[9:]),
+		ByteCount:           binary.BigEndian.Uint32(value[13:]),
+		LostCount:           binary.BigEndian.Uint16(value[17:]),
+		FullSizeAge:         value[19],
+		GapCount:            value[20],
+		LossPrior:           LossPrior{min(LossScope(value[ackFlagsOffset]&ackScopeMask), ScopeAllPaths), value[ackFlagsOffset]&ackIsRecovery != 0},
+		IsReverseMTULimited: value[ackFlagsOffset]&ackIsReverseMTULimited != 0,
+		IsPortDown:          value[ackFlagsOffset]&ackIsPortDown != 0,
+		IsPortHeldDown:      value[ackFlagsOffset]&ackIsPortHeldDown != 0,
+		IsUninterrupted:     value[ackFlagsOffset]&ackIsUninterrupted != 0,
+		IsOverflowing:       value[ackFlagsOffset]&ackIsOverflowing != 0,
+		SchedulingDelay:     time.Duration(value[22]) * time.Millisecond,
+		Backlog:             time.Duration(value[23]) * time.Millisecond,
+		RateGrant:           binary.BigEndian.Uint16(value[24:]),
+		ProbeInterval:       time.Duration(value[26]) * probeIntervalUnit,
 	}, true
 }

@@ -6,11 +6,9 @@ import (
 )
 
 const (
-	// toleratedLateness is what the fixed timeouts already allow for.
-	toleratedLateness = 10 * time.Millisecond
-	// Nodes that are maxTestLateness late lose datagrams themselves, and more probes would make them later.
-	maxTestLateness = 80 * time.Millisecond
-	maxLateness     = 200 * time.Millisecond
+	// toleratedSchedulingDelay is what the fixed timeouts already allow for.
+	toleratedSchedulingDelay = 10 * time.Millisecond
+	maxSchedulingDelay       = 200 * time.Millisecond
 	// stallFactor makes room for a stall longer than any seen so far.
 	stallFactor  = 2
 	peakHalfLife = 10 * time.Second
@@ -40,9 +38,9 @@ func (p *peak) raise(now, value time.Duration) {
 // for a retransmission timeout. Nodes that are always late then cause no checks.
 type ackTimer struct{ mean, deviation time.Duration }
 
-// addSample limits lateness, so that one stall or loss does not delay the checks after it.
-func (t *ackTimer) addSample(lateness time.Duration) {
-	difference := min(max(lateness, 0), t.getMargin()) - t.mean
+// addSample limits delay, so that one stall or loss does not delay the checks after it.
+func (t *ackTimer) addSample(delay time.Duration) {
+	difference := min(max(delay, 0), t.getMargin()) - t.mean
 	t.deviation += (difference.Abs() - t.deviation) / 4
 	t.mean += difference / 8
 }
@@ -50,21 +48,24 @@ func (t *ackTimer) addSample(lateness time.Duration) {
 func (t *ackTimer) getMargin() time.Duration { return t.mean + max(4*t.deviation, urgentMargin) }
 
 // RecordSchedulingDelay notes how late the node's timers are. Its acknowledgements announce the peak.
-func (m *Monitor) RecordSchedulingDelay(now, lateness time.Duration) {
+func (m *Monitor) RecordSchedulingDelay(now, delay time.Duration) {
+	m.Scheduler.RecordDelay(now, delay)
 	// A longer stall is a pause, which says nothing about the next one.
-	if toleratedLateness < lateness && lateness < time.Second {
-		m.lateness.raise(now, min(lateness, maxLateness))
+	if toleratedSchedulingDelay < delay && delay < time.Second {
+		m.schedulingDelay.raise(now, min(delay, maxSchedulingDelay))
 	}
 }
 
-// GetSchedulingDelay returns the recent peak of the node's own lateness.
-func (m *Monitor) GetSchedulingDelay(now time.Duration) time.Duration { return m.lateness.get(now) }
+// GetSchedulingDelay returns the recent peak of the node's own scheduling delay.
+func (m *Monitor) GetSchedulingDelay(now time.Duration) time.Duration {
+	return m.schedulingDelay.get(now)
+}
 
-func (l *Link) getLateness(now time.Duration) time.Duration {
-	return max(l.peerLateness, l.monitor.GetSchedulingDelay(now))
+func (l *Link) getSchedulingDelay(now time.Duration) time.Duration {
+	return max(l.peerSchedulingDelay, l.monitor.GetSchedulingDelay(now))
 }
 
 // getStallAllowance returns how long a stall of either node may delay a datagram.
 func (l *Link) getStallAllowance(now time.Duration) time.Duration {
-	return stallFactor * max(l.getLateness(now)-toleratedLateness, 0)
+	return stallFactor * max(l.getSchedulingDelay(now)-toleratedSchedulingDelay, 0)
 }

@@ -1,0 +1,42 @@
+package link
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/scheduler"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// activityMemory is how long a link stays active after either end has asked for wire.AckFast.
+const activityMemory = 5 * time.Second
+
+// Account returns the link's account with Monitor.Scheduler. It is safe for concurrent use.
+func (l *Link) Account() *scheduler.Account { return &l.account }
+
+// Close returns the link's part of the node's ceilings. Poll must not follow.
+func (l *Link) Close() { l.monitor.Scheduler.SetClass(&l.account, scheduler.NoPeer) }
+
+// SetProbeAdmission sets a function that reports whether the path on a provider has spare capacity
+// for a loss test. Poll calls it.
+func (l *Link) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
+	l.admitsProbes = admitsProbes
+}
+
+func (l *Link) admitProbes(now time.Duration, priority scheduler.Priority, count int) bool {
+	return l.monitor.Scheduler.Admit(now, &l.account, scheduler.Request{Priority: priority, DatagramCount: count})
+}
+
+func (l *Link) isPeerAnEdge() bool { return !l.profile.Backbone && l.profile.ProbeInterval == 0 }
+
+func (l *Link) isActive(now time.Duration) bool { return now-l.activeAt < activityMemory }
+
+func (l *Link) updatePeerClass(now time.Duration) {
+	idleClass, class := scheduler.IdlePoP, scheduler.ActivePoP
+	if l.isPeerAnEdge() {
+		idleClass, class = scheduler.IdleEdge, scheduler.ActiveEdge
+	}
+	if !l.isActive(now) {
+		class = idleClass
+	}
+	l.monitor.Scheduler.SetClass(&l.account, class)
+}

@@ -1,0 +1,126 @@
+package link
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/scheduler"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// A heartbeat asks for wire.AckFast on a path on which no packet has done so for some interval.
+const (
+	portHeartbeatInterval = 20 * time.Millisecond
+	// pauseInterval keeps fast detection going through the pauses of expedited traffic.
+	pauseInterval = 35 * time.Millisecond
+	// slowHeartbeatInterval applies where no call is at stake.
+	slowHeartbeatInterval = 100 * time.Millisecond
+	// On a link with a round trip over referenceRoundTrip, the sender of traffic also probes a second
+	// provider. Either kind of failure then has its evidence one round trip sooner than from a check.
+	referenceRoundTrip = 80 * time.Millisecond
+	referenceInterval  = 40 * time.Millisecond
+
+	// expeditedLinger is how long a path counts as carrying expedited traffic after a packet, and
+	// expeditedMemory how long a node does.
+	expeditedLinger = 250 * time.Millisecond
+	expeditedMemory = 10 * time.Second
+	// Other traffic is steady once it has gained steadyLead on one packet every steadySpacing.
+	steadySpacing = 25 * time.Millisecond
+	steadyLead    = 150 * time.Millisecond
+)
+
+// Heartbeat is what a link's heartbeats on every path must detect.
+type Heartbeat uint8
+
+// Heartbeats.
+const (
+	NoHeartbeat Heartbeat = iota
+	// BackboneHeartbeat shows a PoP that it is cut off.
+	BackboneHeartbeat
+	// PortHeartbeat also shows the failure of a port, fast enough for calls if the node has any.
+	PortHeartbeat
+)
+
+// SetHeartbeat changes the link's heartbeat. Poll must follow.
+func (l *Link) SetHeartbeat(heartbeat Heartbeat) { l.heartbeat = heartbeat }
+
+func (p *path) carriesExpedited(now time.Duration) bool {
+	return now-p.lastExpeditedAt < expeditedLinger
+}
+
+func (p *path) carriesSteadyTraffic(now time.Duration) bool { return p.steadyUntil > now }
+
+// recordTraffic returns the time by which Poll must start heartbeats.
+func (l *Link) recordTraffic(now time.Duration, sent *path, isExpedited bool) time.Duration {
+	hadHeartbeats := sent.carriesExpedited(now)
+	if l.lastTrafficAt = now; isExpedited {
+		sent.lastExpeditedAt, l.activeAt = now, now
+		if now-l.monitor.expeditedAt.load() > time.Second {
+			l.monitor.expeditedAt.store(now)
+		}
+	} else {
+		wasSteady := sent.carriesSteadyTraffic(now)
+		sent.steadyUntil = min(max(sent.steadyUntil, now-steadyLead)+steadySpacing, now+steadyLead)
+		hadHeartbeats = wasSteady || !sent.carriesSteadyTraffic(now)
+	}
+	if hadHeartbeats {
+		return Never
+	}
+	return now + Tick
+}
+
+// getHeartbeatInterval returns Never for a path that needs no heartbeats.
+func (l *Link) getHeartbeatInterval(now time.Duration, p *path) time.Duration {
+	switch {
+	case l.profile.Backbone && p.carriesExpedited(now):
+		return pauseInterval
+	case l.heartbeat == PortHeartbeat && l.monitor.HasExpeditedTraffic(now):
+		return portHeartbeatInterval
+	case l.heartbeat != NoHeartbeat || p.carriesSteadyTraffic(now):
+		return slowHeartbeatInterval
+	}
+	return Never
+}
+
+func (l *Link) planHeartbeats(now time.Duration, current *path, actions *Actions) {
+	if interval := l.getHeartbeatInterval(now, current); interval != Never {
+		l.planHeartbeat(now, current, current.lastFastRequestAt, interval, actions)
+	}
+	if current.carriesExpedited(now) {
+		l.planReferenceProbe(now, current, referenceInterval, actions)
+	} else if current.carriesSteadyTraffic(now) {
+		l.planReferenceProbe(now, current, slowHeartbeatInterval, actions)
+	}
+}
+
+func (l *Link) planReferenceProbe(now time.Duration, current *path, interval time.Duration, actions *Actions) {
+	reference, lastAt := l.findAlternative(current), time.Duration(0)
+	if reference == current || reference.delay.roundTrip < referenceRoundTrip {
+		return
+	}
+	// Requests on any other provider serve as well.
+	for _, other := range l.paths {
+		if other == reference || other != current && l.delivers(other) {
+			lastAt = max(lastAt, other.lastFastRequestAt)
+		}
+	}
+	l.planHeartbeat(now, reference, lastAt, interval, actions)
+}
+
+func (l *Link) planHeartbeat(now time.Duration, p *path, lastAt, interval time.Duration, actions *Actions) {
+	// Half a tick of tolerance keeps the rounding of deadlines from lengthening every interval.
+	getDueTime := func(start time.Duration) time.Duration {
+		if interval >= slowHeartbeatInterval {
+			return (start + interval).Truncate(SlowTick)
+		}
+		return start + interval - Tick/2
+	}
+	switch l.activeAt = now; {
+	case now < getDueTime(lastAt):
+		actions.pollBy(getDueTime(lastAt))
+	case l.admitProbes(now, scheduler.Detection, 1):
+		l.requestAck(now, p, wire.AckFast, actions)
+		actions.pollBy(getDueTime(now))
+	default:
+		actions.retryLater(now)
+	}
+}

@@ -1,0 +1,59 @@
+package scheduler
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A node is late while a timer or an expedited datagram has waited for over toleratedDelay.
+	toleratedDelay = 15 * time.Millisecond
+	// loadTimeConstant is that of the moving average of the time spent late.
+	loadTimeConstant = 2 * time.Second
+	// Up to toleratedLoad of the time, late is what occasional stalls make a node.
+	toleratedLoad = 0.2
+	minRateShare  = 0.1
+)
+
+// loadEstimator averages the fraction of time that a node is late. Unlike the peak delay, it tells a
+// lack of CPU time from one stall.
+type loadEstimator struct {
+	// toleratedAt is when load will have decayed to toleratedLoad, which is all that readers need.
+	toleratedAt atomic.Int64
+
+	mutex     sync.Mutex
+	load      float64
+	updatedAt time.Duration
+}
+
+func computeDecay(elapsed time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(loadTimeConstant))
+}
+
+// RecordDelay notes that work which was due delay ago starts now.
+func (s *Scheduler) RecordDelay(now, delay time.Duration) {
+	if delay <= toleratedDelay {
+		return
+	}
+	e := &s.load
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	elapsed := max(now-e.updatedAt, 0)
+	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(min(delay-toleratedDelay, elapsed))
+	e.updatedAt += elapsed
+	e.toleratedAt.Store(int64(e.updatedAt) + int64(math.Log(e.load/toleratedLoad)*float64(loadTimeConstant)))
+}
+
+// getRateShare returns the factor on the node's ceilings: (toleratedLoad / load)², from minRateShare to 1.
+func (e *loadEstimator) getRateShare(now time.Duration) float64 {
+	remaining := time.Duration(e.toleratedAt.Load()) - now
+	if remaining <= 0 {
+		return 1
+	}
+	return max(computeDecay(2*remaining), minRateShare)
+}
+
+// IsOverloaded reports whether the node's ceilings are under half of their usual value.
+func (s *Scheduler) IsOverloaded(now time.Duration) bool { return s.load.getRateShare(now) < 0.5 }
