@@ -10,8 +10,10 @@ const (
 	minCapacityBps = 500e3
 	// tolerance is the usual error of a measurement. A smaller change is not worth an epoch.
 	tolerance = 0.02
-	// A queue above healthyFactor of the declared capacity may be that of a healthy link. If it is
-	// not, the tests are inconclusive, and their lower bound limits bulk.
+	// Under jitter, the queue of a healthy link may have only maxCutFactor of the declared capacity. After
+	// so small a cut, the tests are inconclusive, and their lower bound limits bulk.
+	maxCutFactor = 0.92
+	// healthyFactor of the capacity is the least lower bound that a healthy link without noise has.
 	healthyFactor = 0.96
 	// Two queues agree if their rates differ by less than maxSpread.
 	maxSpread          = 0.06
@@ -52,7 +54,7 @@ func (e *estimate) getCapacity() float64 {
 
 func (e *estimate) setCapacity(result measurement) {
 	e.measuredAt = result.measuredAt
-	healthyBps := e.declaredBps * healthyFactor
+	healthyBps := e.declaredBps * maxCutFactor
 	if e.isReduced() { // Hysteresis: the planned load of the declared capacity must fit.
 		healthyBps = e.declaredBps * (1 - tolerance)
 	}

@@ -31,6 +31,24 @@ func TestFullHostShedsBulkThenTransitButNotItsOwnCalls(t *testing.T) {
 	}
 }
 
+// sumPacketRates also marks the PoPs with bulk or transit traffic.
+func sumPacketRates(plan *solver.Plan) (packetRates [10]float64, hasMovableTraffic [10]bool) {
+	for _, table := range plan.Tables {
+		for _, entry := range table.Entries {
+			packetBits := map[bool]float64{false: voicePacketBits, true: bulkPacketBits}[entry.Class == solvertest.Bulk]
+			for _, planned := range entry.Routes {
+				for index, segment := range planned.Segments[:planned.Segments.Len()] {
+					packetRates[segment.PoP()-1] += float64(planned.PlannedBps) / packetBits
+					if planned.PlannedBps > 0 && (entry.Class == solvertest.Bulk || index > 0 && index < planned.Segments.Len()-1) {
+						hasMovableTraffic[segment.PoP()-1] = true
+					}
+				}
+			}
+		}
+	}
+	return packetRates, hasMovableTraffic
+}
+
 func TestPacketRateLimitsOnRandomTopologies(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		random := rand.New(rand.NewPCG(seed, 3))
@@ -42,21 +60,7 @@ func TestPacketRateLimitsOnRandomTopologies(t *testing.T) {
 				input.Topology.PoPs[index].MaxPacketsPerSecond = float64(random.IntN(4)) * 8000
 			}
 			plan := solver.Solve(input)
-			var packetRates [10]float64
-			var hasMovableTraffic [10]bool
-			for _, table := range plan.Tables {
-				for _, entry := range table.Entries {
-					packetBits := map[bool]float64{false: voicePacketBits, true: bulkPacketBits}[entry.Class == solvertest.Bulk]
-					for _, planned := range entry.Routes {
-						for index, segment := range planned.Segments[:planned.Segments.Len()] {
-							packetRates[segment.PoP()-1] += float64(planned.PlannedBps) / packetBits
-							if planned.PlannedBps > 0 && (entry.Class == solvertest.Bulk || index > 0 && index < planned.Segments.Len()-1) {
-								hasMovableTraffic[segment.PoP()-1] = true
-							}
-						}
-					}
-				}
-			}
+			packetRates, hasMovableTraffic := sumPacketRates(plan)
 			for index, pop := range input.Topology.PoPs {
 				if pop.MaxPacketsPerSecond > 0 && hasMovableTraffic[index] {
 					require.LessOrEqual(t, packetRates[index], 0.861*pop.MaxPacketsPerSecond, "seed %d, PoP %d", seed, pop.ID)
