@@ -33,8 +33,8 @@ const headerTemplate = `
 name: chaos-%[1]d
 seed: %[1]d
 controllers: <3|3|5>
-underlay: {pops: %[2]d, path_capacity_mbps: 20, port_capacity_mbps: 60}
-sites: {count: 160, tenants: 5}
+underlay: {pops: %[2]d, path_capacity_mbps: 20, port_capacity_mbps: 60, members: {%[3]s: 2, %[4]s: 2, %[5]s: <2|3|4>}}
+sites: {count: 160, tenants: 5, uplinks: %[6]d}
 config_load: {clients: 4, writes_per_second: 10, reads_per_second: 40}
 traffic:
 - {name: calls, class: voice, pairs: zipf, flows: 24, bidirectional: true}
@@ -59,11 +59,17 @@ var faultTemplates = []string{
 	"set_access, pop: <victim>, sites_percent: <percent>, down: true",
 	"set_access, pop: <victim>, sites_percent: <percent>, <loss_percent: 20|add_delay_ms: 40|mtu: 1300|duplicate_percent: 20>",
 	"set_access, pop: <victim>, sites_percent: <percent>, rebind: true",
+	"set_uplink, pop: <victim>, sites_percent: <percent>, uplink: <uplink>, one_way: <true|false>, down: true",
+	"set_uplink, pop: <victim>, sites_percent: <percent>, uplink: <uplink>, <loss_percent: 8|add_delay_ms: 40|mtu: 1300|capacity_mbps: 2>",
+	"set_member, pop: <redundant>, member: <0|1>, providers: <provider>, one_way: <true|false>, down: true",
+	"set_member, pop: <redundant>, member: <0|1>, lan: <true|true|false>, one_way: <true|false>, down: true",
 	"cut_cable, cable: <atlantic-north|pacific-north|red-sea>",
 	"kill, pop: <victim>",
 	"kill, pop: <victim>, disk: empty",
 	"kill, pop: <victim>, disk: stale",
 	"pause, pop: <victim>",
+	"kill, pop: <redundant>, member: <0|1>, disk: <keep|empty|stale>",
+	"pause, pop: <redundant>, member: <0|1>",
 	// A majority with damaged disks needs an operator's restore, so only a minority loses its disks.
 	"kill, controller: <leader|follower|minority>, disk: <empty|stale>",
 	"kill, controller: <replicas>",
@@ -72,6 +78,7 @@ var faultTemplates = []string{
 	"partition, pops: <pop>, one_way: <true|false>",
 	"partition, pops: all, one_way: <true|false>",
 	"drain, pop: <victim>, restart: <true|false>",
+	"drain, pop: <redundant>, member: <0|1>, restart: <true|false>",
 	"move_sites, pop: <victim>, sites_percent: <percent>",
 	"move_prefixes, pop: <victim>, sites_percent: <20|50>",
 	"delete_sites, pop: <victim>, sites_percent: <20|50>",
@@ -91,14 +98,22 @@ func DrawScenario(seed int64) (*scenario.Scenario, error) {
 	for _, city := range world.ListCities()[:8+random.IntN(9)] {
 		popNames = append(popNames, city.Code)
 	}
+	var redundantPoPs []string
+	for _, index := range random.Perm(len(popNames))[:3] {
+		redundantPoPs = append(redundantPoPs, popNames[index])
+	}
+	uplinks := []string{"0", "1"}[:1+random.IntN(2)]
 	g := generator{random, map[string][]string{
-		"pop":      popNames,
-		"victim":   slices.Concat(popNames, slices.Repeat([]string{scenario.PoPBusiestHome, scenario.PoPBusiestTransit}, 4)),
-		"provider": world.ListProviders(),
-		"replicas": {"leader", "follower", "minority", "majority", "all"},
-		"percent":  {"30", "100"},
+		"pop":       popNames,
+		"victim":    slices.Concat(popNames, slices.Repeat([]string{scenario.PoPBusiestHome, scenario.PoPBusiestTransit}, 4)),
+		"redundant": redundantPoPs,
+		"uplink":    uplinks,
+		"provider":  world.ListProviders(),
+		"replicas":  {"leader", "follower", "minority", "majority", "all"},
+		"percent":   {"30", "100"},
 	}}
-	result, err := scenario.Parse("chaos", []byte(g.expandTemplate(fmt.Sprintf(headerTemplate, seed, len(popNames)))))
+	header := fmt.Sprintf(headerTemplate, seed, len(popNames), redundantPoPs[0], redundantPoPs[1], redundantPoPs[2], len(uplinks))
+	result, err := scenario.Parse("chaos", []byte(g.expandTemplate(header)))
 	if err != nil {
 		return nil, err
 	}

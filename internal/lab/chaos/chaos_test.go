@@ -26,7 +26,7 @@ func TestDrawnFileIsValidRepeatableAndHasEveryAction(t *testing.T) {
 		require.NoError(t, err)
 		_, err = plan.Build(parsed, 0)
 		require.NoError(t, err)
-		require.Less(t, parsed.Duration, 4*time.Minute)
+		require.Less(t, parsed.Duration, 5*time.Minute)
 
 		actions, overlapCount := map[string]bool{}, 0
 		for index, event := range parsed.Events {
@@ -35,7 +35,7 @@ func TestDrawnFileIsValidRepeatableAndHasEveryAction(t *testing.T) {
 				overlapCount++
 			}
 		}
-		require.Len(t, actions, 13)
-		require.GreaterOrEqual(t, overlapCount, 9)
+		require.Len(t, actions, 15)
+		require.GreaterOrEqual(t, overlapCount, 12)
 	}
 }
