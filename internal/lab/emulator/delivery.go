@@ -107,7 +107,7 @@ func (s *shard) sendDelivery(d *delivery, buffers *workerBuffers) {
 				Data:        data,
 				SegmentSize: len(train[0].payload),
 				Local:       s.plan.GetAdvertisedAddress(link.source, link.provider).Addr(),
-				Remote:      s.plan.GetListenAddress(link.destination, link.provider),
+				Remote:      link.getDeliveryAddress(s.plan),
 			})
 		}
 		d.failedCount += buffers.writer.Flush()

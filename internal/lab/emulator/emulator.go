@@ -91,13 +91,15 @@ func newEmulator(options Options, shardCount int) *Emulator {
 
 // attachQueues connects a new link to the queues that it shares with others.
 func (e *Emulator) attachQueues(l *link) {
-	switch source, destination := l.source, l.destination; {
-	case l.isPath():
+	source, destination := l.source, l.destination
+	if l.isPath() {
 		l.sourcePort, l.destinationPort = &e.ports[source.Index][l.provider], &e.ports[destination.Index][l.provider]
 		l.pathQueue = &e.pathQueues[e.options.Network.GetPathID(source.Index, destination.Index, l.provider)].queue
-	case source.Kind == underlay.KindSite:
+	}
+	if source.Kind == underlay.KindSite {
 		l.sourcePort = &e.uplinks[source.Index][source.Uplink]
-	case destination.Kind == underlay.KindSite:
+	}
+	if destination.Kind == underlay.KindSite {
 		l.destinationPort = &e.uplinks[destination.Index][destination.Uplink]
 	}
 }

@@ -1,7 +1,9 @@
 package emulator
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +51,8 @@ type port struct {
 	// inbound belongs to the shard of the port's address.
 	inbound queue
 	_       [64]byte
+	// udpPort is the source port that an uplink last used, or 0. An edge may bind an ephemeral one.
+	udpPort atomic.Uint32
 }
 
 // link is one direction between two endpoints on one provider.
@@ -78,6 +82,15 @@ type link struct {
 }
 
 func (l *link) isPath() bool { return underlay.IsPath(l.source, l.destination) }
+
+// getDeliveryAddress returns the address of the destination's socket.
+func (l *link) getDeliveryAddress(plan underlay.AddressPlan) netip.AddrPort {
+	address := plan.GetListenAddress(l.destination, l.provider)
+	if l.destination.Kind != underlay.KindSite {
+		return address
+	}
+	return netip.AddrPortFrom(address.Addr(), cmp.Or(uint16(l.destinationPort.udpPort.Load()), address.Port()))
+}
 
 func (l *link) applyState(state *underlay.State) {
 	l.state, l.conditions = state, state.GetLink(l.source, l.destination, l.provider)

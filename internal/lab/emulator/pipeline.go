@@ -67,6 +67,9 @@ func (p *pipeline) acceptMessage(message *mmsg.Message, portIndex int, entryTime
 	if portIndex != link.destinationPortIndex { // the site's NAT no longer has this mapping
 		return 0
 	}
+	if link.source.Kind == underlay.KindSite {
+		link.sourcePort.udpPort.Store(uint32(message.Remote.Port()))
+	}
 	for payload := range slices.Chunk(message.Data, max(message.SegmentSize, 1)) {
 		datagramCount++
 		arrivalTime, isCarried := link.admitDatagram(entryTime, len(payload)+wire.IPv4Overhead)

@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"maps"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -78,4 +79,18 @@ func TestOneShardOwnsEachInboundQueue(t *testing.T) {
 		linkCounts = slices.AppendSeq(linkCounts, maps.Values(countsByKind))
 	}
 	require.Equal(t, []int{4, 4}, linkCounts)
+}
+
+func TestReplyReachesTheEphemeralPortOfAnUplink(t *testing.T) {
+	emulator := openEmulator(t)
+	runEmulator(t, emulator)
+	address := emulator.options.Plan.ListUplinkAddresses(1, 2)[1].Addr()
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: address.AsSlice()})
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+	site, pop := testNode{UDPConn: conn, t: t}, openNode(t, emulator, newPoP(1), 0)
+	site.sendText("request", pop.advertised)
+	pop.sendText("response", pop.expectText("request"))
+	site.expectText("response")
 }

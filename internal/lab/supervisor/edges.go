@@ -136,10 +136,13 @@ func (l *Lab) startNamespaceEdge(ctx context.Context, index int) error {
 	if err := os.RemoveAll(n.directory); err != nil {
 		return err
 	}
-	settings := &nodeconfig.Edge{Common: commonSettings, Listen: l.getSiteAddress(index), TUN: nodeconfig.TUN{
+	settings := &nodeconfig.Edge{Common: commonSettings, TUN: nodeconfig.TUN{
 		NetworkNamespace: fmt.Sprintf("/proc/%d/ns/net", l.namespaceHolders[ordinal].getPID()),
 		Addresses:        []netip.Prefix{netip.PrefixFrom(site.IPv4, site.Prefixes[0].Bits()), netip.PrefixFrom(site.IPv6, site.Prefixes[1].Bits())},
 	}}
+	for _, address := range l.addresses.ListUplinkAddresses(index, l.network.UplinkCount) {
+		settings.Uplinks = append(settings.Uplinks, nodeconfig.Uplink{Address: address.Addr()})
+	}
 	return l.joinWithTokens(ctx, vasterlinev1.KindSite, []*node{n}, func(n *node, token string) error {
 		return n.start(func(n *node) error { return daemon.JoinEdge(ctx, token, n.getPath(configName), settings) })
 	})

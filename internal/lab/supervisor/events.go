@@ -31,9 +31,11 @@ func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, 
 	var victimName string
 	if event.Controller != "" {
 		victims = l.selectControllers(ctx, event.Controller)
+		var names []string
 		for _, n := range victims {
-			fault.Controllers = append(fault.Controllers, n.index)
+			fault.Controllers, names = append(fault.Controllers, n.index), append(names, n.name)
 		}
+		victimName = strings.Join(names, ", ")
 	} else if event.PoP != "" {
 		pop, err := l.selectPoP(ctx, &event)
 		if err != nil {
@@ -43,7 +45,7 @@ func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, 
 		fault.Event.PoP, fault.Sites = pop.name, state.selectSites(pop.index, &event)
 	}
 
-	result := &action{description: describeEvent(event, victims)}
+	result := &action{description: describeEvent(event, victimName)}
 	editSites := func(edit func(site int, config *siteConfig, isActive bool)) func(context.Context, bool) error {
 		return func(ctx context.Context, isActive bool) error {
 			return l.writeSites(ctx, fault.Sites, func(site int, config *siteConfig) { edit(site, config, isActive) })
@@ -78,19 +80,15 @@ func (l *Lab) resolveEvent(ctx context.Context, event scenario.Event) (*action, 
 }
 
 // describeEvent returns text such as "kill {pop: busiest_transit}: fra".
-func describeEvent(event scenario.Event, victims []*node) string {
+func describeEvent(event scenario.Event, victimName string) string {
 	var mapping yaml.Node
 	event.For = 0
 	_ = mapping.Encode(event)                                            // an Event has only encodable fields
 	mapping.Style, mapping.Content = yaml.FlowStyle, mapping.Content[4:] // without `at` and `action`
 	keys, _ := yaml.Marshal(&mapping)
 	description := event.Action + " " + strings.TrimSpace(string(keys))
-	var names []string
-	for _, n := range victims {
-		names = append(names, n.name)
-	}
-	if list := strings.Join(names, ", "); list != event.PoP {
-		return fmt.Sprintf("%s: %s", description, list)
+	if victimName != event.PoP {
+		return fmt.Sprintf("%s: %s", description, victimName)
 	}
 	return description
 }

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"runtime"
 	"time"
 
@@ -79,10 +78,6 @@ func (l *Lab) listPorts(kind underlay.Kind, n *node) (ports []nodeconfig.Port) {
 		})
 	}
 	return ports
-}
-
-func (l *Lab) getSiteAddress(site int) netip.AddrPort {
-	return l.addresses.GetListenAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: site}, 0)
 }
 
 // newCommonSettings serves a node's metrics at its first advertised address, where the emulator uses only UDP.

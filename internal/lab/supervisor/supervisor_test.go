@@ -55,7 +55,7 @@ func TestDescribeEventNamesKeysAndVictims(t *testing.T) {
 	} {
 		event, err := scenario.ParseEvent(text)
 		require.NoError(t, err)
-		assert.Equal(t, expected, describeEvent(event, []*node{{name: "fra"}}))
+		assert.Equal(t, expected, describeEvent(event, "fra"))
 	}
 }
 
