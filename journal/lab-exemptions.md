@@ -27,8 +27,9 @@ Kept, because they excuse nothing: the 250 ms by which a stable window may start
 packet's time in flight, and a provider change that a packet meets after the stable period has ended. An API event still
 lasts until its acknowledgement, because it has not happened before.
 
-A run of `cut-off-restrictions.yaml` on the old data plane shows that the new actions have an effect: 13,403 misdelivered packets, and
-an outage of 36.9 s for sites with new keys.
+A run of `cut-off-restrictions.yaml` on the old data plane shows that the new actions have an effect: 13,403 misdelivered packets.
+Its outage of 36.9 s for sites with new keys was blamed on the product too, wrongly: the supervisor skipped a transaction that held only
+new keys. A run that is expected to fail hides the lab's own faults. A chaos schedule without a partition showed it.
 
 ## Choices
 

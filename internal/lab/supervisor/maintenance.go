@@ -29,8 +29,8 @@ func (l *Lab) writeSites(ctx context.Context, sites []int, edit func(site int, c
 		return err
 	}
 	interval := l.beginInterval()
-	if len(operations) > 0 {
-		_, err = l.api.Apply(ctx, append(operations, identities...)...)
+	if operations = append(operations, identities...); len(operations) > 0 {
+		_, err = l.api.Apply(ctx, operations...)
 	}
 	// A write whose outcome is unknown may take effect at any time, so its interval stays open.
 	if err == nil {
