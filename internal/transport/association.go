@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/udpio"
@@ -88,7 +89,8 @@ type association struct {
 	id uint64
 	// isDialer is true on the side that defines the paths. The other side learns them from source
 	// addresses, so the dialer may be behind a NAT.
-	isDialer bool
+	isDialer    bool
+	hasReceived atomic.Bool
 
 	mutex sync.Mutex
 	paths [maxPaths]path
@@ -206,6 +208,7 @@ var packetHashSeed = maphash.MakeSeed()
 
 // acceptPacket processes a datagram, and reports whether packet is new.
 func (a *association) acceptPacket(h header, packet []byte, now time.Time) bool {
+	a.hasReceived.Store(true)
 	hash := maphash.Bytes(packetHashSeed, packet)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -35,6 +35,12 @@ var clientRoles = map[Protocol]pki.Role{ProtocolRaft: pki.RoleController, Protoc
 // bounds QUIC's retransmission backoff, and so the delay after a partition heals.
 const IdleTimeout = 3 * time.Second
 
+// firstAnswerTimeout ends a dial that nothing has answered, before QUIC's retransmissions are over
+// 800 ms apart. The next dial starts without backoff.
+const firstAnswerTimeout = 1350 * time.Millisecond
+
+var errNoAnswer = fmt.Errorf("timeout: no answer within %v", firstAnswerTimeout)
+
 var quicConfig = &quic.Config{
 	HandshakeIdleTimeout: IdleTimeout,
 	MaxIdleTimeout:       IdleTimeout,
@@ -109,6 +115,13 @@ func (e *Endpoint) Dial(ctx context.Context, protocol Protocol, nodeID uint64, a
 	release := e.packetConn.retainAssociation(a)
 	tlsConfig := e.options.Credentials.NewMutualTLS()
 	tlsConfig.NextProtos = []string{string(protocol)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(firstAnswerTimeout, func() {
+		if !a.hasReceived.Load() {
+			cancel(errNoAnswer)
+		}
+	}).Stop()
 	connection, err := e.quic.Dial(ctx, a, tlsConfig, quicConfig)
 	if err != nil {
 		release()

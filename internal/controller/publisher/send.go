@@ -77,8 +77,10 @@ func (s *session) sendConfig(state *subscriber, round *configRound) error {
 	return err
 }
 
+// sendConfirmation also sends after an interruption. The acknowledgement then makes QUIC resend lost
+// updates at once, instead of after a backoff of up to 2 s.
 func (s *session) sendConfirmation(state *subscriber, id uint64) error {
-	if id == state.confirmationID {
+	if !s.wasInterrupted.Swap(false) && id == state.confirmationID {
 		return nil
 	}
 	state.confirmationID = id

@@ -25,7 +25,9 @@ import (
 const (
 	// maxPoPMessageBytes is over 100 times the size of a route table with 120 PoPs and 4 classes.
 	maxPoPMessageBytes = 8 << 20
-	enrollmentTimeout  = 10 * time.Second
+	// maxReportGap is two report intervals. A longer gap means that the connection was interrupted.
+	maxReportGap      = time.Second
+	enrollmentTimeout = 10 * time.Second
 )
 
 var (
@@ -51,6 +53,7 @@ type session struct {
 	// commands passes the sender messages that need no subscription.
 	commands        chan *controlv1.ControllerMessage
 	heldConfigs     chan *controlv1.SignedConfig
+	wasInterrupted  atomic.Bool
 	expectsSnapshot atomic.Bool
 	confirmationID  atomic.Uint64
 	// pendingTraces maps the ID of each TraceCommand to the channel for its result.
@@ -175,8 +178,13 @@ func (s *session) receiveMessages(ctx context.Context) error {
 
 // readMessage chooses the size limit once the message has begun to arrive.
 func (s *session) readMessage(reader *bufio.Reader, message *controlv1.PopMessage) error {
+	startedAt := time.Now()
 	if _, err := reader.Peek(1); err != nil {
 		return err
+	}
+	if time.Since(startedAt) > maxReportGap && s.subscriber.Load() != nil {
+		s.wasInterrupted.Store(true)
+		s.wakeSender()
 	}
 	options := protodelim.UnmarshalOptions{MaxSize: maxPoPMessageBytes}
 	if s.expectsSnapshot.Load() {

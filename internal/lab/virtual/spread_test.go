@@ -118,6 +118,9 @@ func TestReturningPoPCatchesUpBeforeHandlingSitePackets(t *testing.T) {
 				runBackbone(t, backboneOptions{seed: 1203, popCount: 3}, func(b *backbone) {
 					call := b.startCallWithinFirstPoP()
 					b.partitionAllExcept(2)
+					// The edges reconnect before any peer answers.
+					b.network.applyFault(fmt.Sprintf("{action: set_paths, from: [%s], add_delay_ms: 150}", b.getPoPName(0)))
+					time.Sleep(stableTime)
 					start := time.Now()
 					if isRestart {
 						b.pops[0].stop()
