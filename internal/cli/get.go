@@ -110,7 +110,7 @@ func buildObjectRow(object *vasterlinev1.Object) []any {
 	case *vasterlinev1.Tenant:
 		return []any{body.Name, body.Id}
 	case *vasterlinev1.Site:
-		return []any{body.Name, body.Id, body.Tenant, body.Identity != nil, body.Pops, abbreviateList(body.Prefixes, 2)}
+		return []any{body.Name, body.Id, body.Tenant, body.HasJoined(), body.Pops, abbreviateList(body.Prefixes, 2)}
 	case *vasterlinev1.Policy:
 		return []any{body.Name, body.Tenant, len(body.Rules)}
 	}

@@ -48,7 +48,7 @@ func formatReplicas(status *vasterlinev1.GetStatusResponse) string {
 }
 
 func addReplica(ctx context.Context, call *apiCall) error {
-	return call.printJoinTokens(ctx, 0, vasterlinev1.KindReplica, call.arguments)
+	return call.printJoinTokens(ctx, 0, vasterlinev1.KindReplica, call.arguments, false)
 }
 
 func removeReplica(ctx context.Context, call *apiCall) error {

@@ -39,7 +39,7 @@ func planSiteMove(ctx context.Context, call *apiCall) (*maintenanceStep, error) 
 		query:     &vasterlinev1.GetNetworkStatusRequest{SiteId: site.Id},
 		describePending: func(status *vasterlinev1.GetNetworkStatusResponse, _ *rolloutTarget) string {
 			isPrimary := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == pops[0] }
-			if site.Identity != nil && !slices.ContainsFunc(status.Pops, isPrimary) {
+			if site.HasJoined() && !slices.ContainsFunc(status.Pops, isPrimary) {
 				return "the site has no session with pop " + pops[0]
 			}
 			return ""

@@ -72,22 +72,26 @@ func newTokenJoinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "join (site|pop|replica) NAME...",
 		Short: "Print one single-use join token per name",
-		Args:  cobra.MinimumNArgs(2),
+		Example: `  vasterline token join site paris              # the site's first edge
+  vasterline token join site paris/1            # its second edge
+  vasterline token join site paris/0 --replace  # new hardware for the first`,
+		Args: cobra.MinimumNArgs(2),
 	}
+	replacesEdge := command.Flags().Bool("replace", false, "let the new edge take the place of one that has joined")
 	lifetime := command.Flags().Duration("lifetime", 0, "time until the tokens expire (default 24h)")
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
 		kind, err := parseKind(call.arguments[0], vasterlinev1.KindReplica)
 		if err != nil {
 			return err
 		}
-		return call.printJoinTokens(ctx, *lifetime, kind, call.arguments[1:])
+		return call.printJoinTokens(ctx, *lifetime, kind, call.arguments[1:], *replacesEdge)
 	})
 }
 
-func (c *apiCall) printJoinTokens(ctx context.Context, lifetime time.Duration, kind string, names []string) error {
+func (c *apiCall) printJoinTokens(ctx context.Context, lifetime time.Duration, kind string, names []string, replacesEdge bool) error {
 	var tokens []*vasterlinev1.Token
 	for _, name := range names {
-		tokens = append(tokens, &vasterlinev1.Token{Role: vasterlinev1.Token_JOIN, Subject: &vasterlinev1.Reference{Kind: kind, Name: name}})
+		tokens = append(tokens, &vasterlinev1.Token{Role: vasterlinev1.Token_JOIN, Subject: &vasterlinev1.Reference{Kind: kind, Name: name}, ReplacesEdge: replacesEdge})
 	}
 	response, err := c.createTokens(ctx, lifetime, tokens...)
 	if err != nil {

@@ -62,7 +62,7 @@ func (c *apiCall) enrollRouter(ctx context.Context, object *vasterlinev1.Object,
 	if err != nil || len(publicKey) != len(session.PublicKey{}) {
 		return errors.New("--public-key: expected the 44 base64 characters that `wg pubkey` prints on the router")
 	}
-	if site.Identity != nil && !bytes.Equal(site.Identity.PublicKey, publicKey) {
+	if site.SecondIdentity != nil || site.Identity != nil && !bytes.Equal(site.Identity.PublicKey, publicKey) {
 		return fmt.Errorf("site %q already has another key; run `vasterline revoke site %s` first", site.Name, site.Name)
 	}
 	_, err = c.Apply(ctx, vasterlinev1.NewSetIdentity(vasterlinev1.KindSite, site.Name, publicKey).WithExpectedRevision(object.Revision))
@@ -108,9 +108,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 func (c *apiCall) listTenantRoutes(ctx context.Context, site *vasterlinev1.Site) (routes []string, err error) {
 	objects, err := c.List(ctx, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindSite, Tenant: site.Tenant})
 	for _, object := range objects {
-		if other := object.GetSite(); other.Id != site.Id {
-			routes = append(routes, other.Prefixes...)
-		}
+		routes = site.AppendRoutesTo(routes, object.GetSite())
 	}
 	if err == nil && len(routes) == 0 {
 		err = fmt.Errorf("no other site of tenant %q has a prefix, so the file would have no routes", site.Tenant)

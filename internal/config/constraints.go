@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 
 	"connectrpc.com/connect"
@@ -31,7 +32,10 @@ func (s *State) checkConstraints(key objectKey) *Error {
 		return err
 	}
 	site := object.GetSite()
-	if site.GetIdentity() != nil && len(site.Pops) == 0 {
+	if second := site.GetSecondIdentity(); second != nil && bytes.Equal(second.PublicKey, site.Identity.GetPublicKey()) {
+		return newFieldError("second_identity.public_key", "the site's first edge already has that key")
+	}
+	if site.HasJoined() && len(site.Pops) == 0 {
 		return newFieldError("pops", "a site with an identity needs at least one PoP")
 	}
 	// The state is valid if no entry of the sorted index conflicts with its successor. Only an

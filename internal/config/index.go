@@ -168,6 +168,12 @@ func listClaims(object *vasterlinev1.Object) []claim {
 	if identity := object.GetIdentity(); identity != nil {
 		claims = append(claims, newKeyClaim("identity", identity))
 	}
+	if identity := object.GetSite().GetSecondIdentity(); identity != nil {
+		claims = append(claims, newKeyClaim("second_identity", identity))
+	}
+	for index, prefix := range object.GetSite().GetBackupPrefixes() {
+		claims = append(claims, claim{formatElement("backup_prefixes", index), formatBackupResource(object.GetOwner(), prefix)})
+	}
 	if identity := object.GetPop().GetIdentity(); identity != nil {
 		claims = append(claims, claim{"identity.node_id", formatNodeResource(identity.NodeId)})
 	}

@@ -27,9 +27,12 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 	if len(request.PublicKey) == 0 {
 		return newFieldError("public_key", "is required to join as %s", formatObjectName(subject.Kind, subject.Name))
 	}
-	// Revoking first gives a new node ID even to a node that kept its key.
 	key := t.next.parseNodeKey(subject.Kind, subject.Name)
 	key.hasIndex = true
+	if err := t.checkEdgeReplacement(key); err != nil {
+		return err
+	}
+	// Revoking first gives a new node ID even to a node that kept its key.
 	if err := cmp.Or(t.setIdentity(key, nil), t.setIdentity(key, request.PublicKey)); err != nil {
 		return err
 	}
@@ -44,6 +47,17 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 		}
 	}
 	return nil
+}
+
+// checkEdgeReplacement keeps a join that was meant to add an edge from evicting the one that runs.
+func (t *transaction) checkEdgeReplacement(key nodeKey) *Error {
+	kind, name := key.getKindAndName()
+	if kind != vasterlinev1.KindSite || t.next.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || t.actor.ReplacesEdge || t.base.getRulesVersion() < 2 {
+		return nil
+	}
+	return newError(connect.CodeAlreadyExists,
+		"edge %[1]s has already joined; to replace it, use a token from `vasterline token join site %[1]s --replace`; the site's other edge is named %[2]s",
+		vasterlinev1.FormatNodeName(name, key.index), vasterlinev1.FormatNodeName(name, 1-key.index))
 }
 
 func (t *transaction) recordReplicaRemoval(name string, nodeID uint64) *Error {
@@ -90,7 +104,7 @@ func (s *State) getProviderIDs() map[string]uint32 {
 
 // BuildAssignment returns the assignment of site, without routes.
 func (s *State) BuildAssignment(site *vasterlinev1.Site) *vasterlinev1.Assignment {
-	assignment := &vasterlinev1.Assignment{Generation: s.generation, Revision: s.revision, SiteId: site.Id, Prefixes: site.Prefixes}
+	assignment := &vasterlinev1.Assignment{Generation: s.generation, Revision: s.revision, SiteId: site.Id, Prefixes: site.ListLocalPrefixes()}
 	providerIDs := s.getProviderIDs()
 	for _, name := range site.Pops {
 		pop := s.FindObject(vasterlinev1.KindPop, name).GetPop()
@@ -103,9 +117,7 @@ func (s *State) BuildAssignment(site *vasterlinev1.Site) *vasterlinev1.Assignmen
 func (s *State) ListRoutes(site *vasterlinev1.Site) []string {
 	var routes []string
 	for object := range s.scanTenant(site.Tenant, newObjectKey(vasterlinev1.KindSite, ""), "") {
-		if other := object.GetSite(); other.Id != site.Id {
-			routes = append(routes, other.Prefixes...)
-		}
+		routes = site.AppendRoutesTo(routes, object.GetSite())
 	}
 	return routes
 }

@@ -13,14 +13,32 @@ type nodeKey struct {
 	hasIndex bool
 }
 
-// parseNodeKey takes "NAME/INDEX" as a node only if the object has several. Any other such name
+// parseNodeKey takes "NAME/INDEX" as a node only if the object can have several. Any other such name
 // matches no object, as on a replica of 0.1.0.
 func (s *State) parseNodeKey(kind, name string) nodeKey {
 	objectName, index, hasIndex := vasterlinev1.ParseNodeName(name)
-	if object := s.FindObject(kind, objectName); hasIndex && len(object.GetPop().GetMembers()) > 0 && object.FindIdentityField(index) != nil {
+	object := s.FindObject(kind, objectName)
+	hasNodes := len(object.GetPop().GetMembers()) > 0 || object.GetSite() != nil && s.getRulesVersion() >= 2
+	if hasIndex && hasNodes && object.FindIdentityField(index) != nil {
 		return nodeKey{newObjectKey(kind, objectName), index, true}
 	}
 	return nodeKey{objectKey: newObjectKey(kind, name)}
+}
+
+// FindNodeObject is FindObject for a name that may be that of one node.
+func (s *State) FindNodeObject(kind, name string) *vasterlinev1.Object {
+	return s.findByKey(s.parseNodeKey(kind, name).objectKey)
+}
+
+// listNodeIndexes may omit node 0.
+func listNodeIndexes(object *vasterlinev1.Object) (indexes []uint32) {
+	if object.GetSite() != nil {
+		return []uint32{1}
+	}
+	for _, member := range object.GetPop().GetMembers() {
+		indexes = append(indexes, member.Index)
+	}
+	return indexes
 }
 
 // setIdentity enrolls publicKey as one node. An empty publicKey revokes that node, or all nodes if key has no index.
@@ -42,8 +60,8 @@ func (t *transaction) setIdentity(key nodeKey, publicKey []byte) *Error {
 		*field = &vasterlinev1.Identity{NodeId: t.next.lastNodeID, PublicKey: publicKey}
 	}
 	if !key.hasIndex {
-		for _, member := range object.GetPop().GetMembers() {
-			member.Identity = nil
+		for _, index := range listNodeIndexes(object) {
+			*object.FindIdentityField(index) = nil
 		}
 	}
 	t.deleteJoinTokens(key, object)
@@ -55,8 +73,8 @@ func (t *transaction) deleteJoinTokens(key nodeKey, object *vasterlinev1.Object)
 	kind, name := key.getKindAndName()
 	t.next.tokens.Delete(formatJoinTokenName(kind, vasterlinev1.FormatNodeName(name, key.index)))
 	if !key.hasIndex {
-		for _, member := range object.GetPop().GetMembers() {
-			t.deleteJoinTokens(nodeKey{key.objectKey, member.Index, true}, object)
+		for _, index := range listNodeIndexes(object) {
+			t.deleteJoinTokens(nodeKey{key.objectKey, index, true}, object)
 		}
 	}
 }

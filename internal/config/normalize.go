@@ -135,6 +135,7 @@ func findPort(pop *vasterlinev1.Pop, provider string) *vasterlinev1.Port {
 func normalizeSite(site *vasterlinev1.Site) *Error {
 	if err := cmp.Or(
 		validateLength("prefixes", len(site.Prefixes), maxPrefixesPerSite),
+		validateLength("backup_prefixes", len(site.BackupPrefixes), maxPrefixesPerSite),
 		validateLength("pops", len(site.Pops), maxPoPsPerSite),
 		validateRates("class_rates_mbps", site.ClassRatesMbps),
 	); err != nil {
@@ -143,15 +144,19 @@ func normalizeSite(site *vasterlinev1.Site) *Error {
 	if len(site.Pops) == maxPoPsPerSite && site.Pops[0] == site.Pops[1] {
 		return newFieldError("pops[1]", "the secondary PoP must differ from the primary, %q", site.Pops[0])
 	}
-	for index, text := range site.Prefixes {
+	return cmp.Or(normalizePrefixes("prefixes", site.Prefixes), normalizePrefixes("backup_prefixes", site.BackupPrefixes))
+}
+
+func normalizePrefixes(field string, texts []string) *Error {
+	for index, text := range texts {
 		prefix, err := netip.ParsePrefix(text)
 		if err != nil || prefix.Addr().Is4In6() {
-			return newFieldError(formatElement("prefixes", index), "%q is not a prefix such as 10.1.0.0/16 or fd00:1::/48", text)
+			return newFieldError(formatElement(field, index), "%q is not a prefix such as 10.1.0.0/16 or fd00:1::/48", text)
 		}
 		if prefix != prefix.Masked() {
-			return newFieldError(formatElement("prefixes", index), "%s has host bits set; its network is %s", text, prefix.Masked())
+			return newFieldError(formatElement(field, index), "%s has host bits set; its network is %s", text, prefix.Masked())
 		}
-		site.Prefixes[index] = prefix.String()
+		texts[index] = prefix.String()
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ func (t *transaction) applyOperation(node nodeKey, operation *vasterlinev1.Opera
 		return t.setIdentity(node, operation.GetSetIdentity().PublicKey)
 	case operation.GetSetDrained() != nil:
 		return t.setDrained(node, operation.GetSetDrained())
+	case operation.GetDelete().GetKind() == vasterlinev1.KindSite && node.hasIndex:
+		return newError(connect.CodeFailedPrecondition, "is an edge and cannot be deleted; revoke it instead")
 	case operation.GetDelete() != nil && node.hasIndex:
 		return t.deleteMember(node)
 	case t.isWritten[key]:
@@ -72,7 +74,7 @@ func (t *transaction) putObject(key objectKey, object, stored *vasterlinev1.Obje
 		}
 	}
 	if site := object.GetSite(); site != nil {
-		site.Identity = stored.GetIdentity()
+		site.Identity, site.SecondIdentity = stored.GetIdentity(), stored.GetSite().GetSecondIdentity()
 		if len(site.Pops) == 0 {
 			site.Pops = stored.GetSite().GetPops()
 		}

@@ -93,10 +93,13 @@ func (t *transaction) createToken(token *vasterlinev1.Token, lifetime time.Durat
 	if token.Role == vasterlinev1.Token_JOIN {
 		validate = t.next.validateJoinToken
 		lifetime = cmp.Or(lifetime, defaultJoinTokenLifetime)
-		token.Tenant = t.next.FindObject(token.Subject.GetKind(), token.Subject.GetName()).GetSite().GetTenant()
+		token.Tenant = t.next.FindNodeObject(token.Subject.GetKind(), token.Subject.GetName()).GetSite().GetTenant()
 	}
 	if err := cmp.Or(authorizeTokenChange(t.actor, token), validate(token)); err != nil {
 		return err
+	}
+	if token.ReplacesEdge && token.Subject.GetKind() != vasterlinev1.KindSite {
+		return newFieldError("replaces_edge", "applies only to the join token of a site")
 	}
 	token.CreateTime, token.ExpireTime = timestamppb.New(t.now), nil
 	if lifetime != 0 {
@@ -131,7 +134,7 @@ func (s *State) validateJoinToken(token *vasterlinev1.Token) *Error {
 		return validateName("subject.name", name)
 	case kind != vasterlinev1.KindPop && kind != vasterlinev1.KindSite:
 		return newFieldError("subject.kind", "%q is not one of pop, site, replica", kind)
-	case s.findByKey(s.parseNodeKey(kind, name).objectKey) == nil:
+	case s.FindNodeObject(kind, name) == nil:
 		return newFieldError("subject", "%s does not exist; create it first", formatObjectName(kind, name))
 	}
 	return nil

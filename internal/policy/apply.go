@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -189,10 +190,12 @@ func parseSite(object *vasterlinev1.Site) (*Site, error) {
 	var parser fieldParser
 	site := &Site{
 		ID: wire.SiteID(object.GetId()), Name: object.GetName(),
-		Prefixes:   parseField(&parser, "prefixes", object.GetPrefixes(), netip.ParsePrefix),
-		tenantName: object.GetTenant(), popNames: object.GetPops(), ratesByClassName: object.GetClassRatesMbps(),
+		Prefixes:       parseField(&parser, "prefixes", object.GetPrefixes(), netip.ParsePrefix),
+		BackupPrefixes: parseField(&parser, "backup_prefixes", object.GetBackupPrefixes(), netip.ParsePrefix),
+		tenantName:     object.GetTenant(), popNames: object.GetPops(), ratesByClassName: object.GetClassRatesMbps(),
 	}
-	copy(site.PublicKey[:], object.GetIdentity().GetPublicKey())
+	copy(site.PublicKeys[0][:], object.GetIdentity().GetPublicKey())
+	copy(site.PublicKeys[1][:], object.GetSecondIdentity().GetPublicKey())
 	return site, parser.buildError("site", site.Name)
 }
 
@@ -208,10 +211,15 @@ func (b *builder) addSite(site *Site) error {
 	}
 	b.sites.set(site.ID, site)
 	b.sitesByName.set(site.Name, site)
-	if site.PublicKey != [32]byte{} {
-		b.sitesByKey.set(site.PublicKey, site)
+	for _, key := range site.PublicKeys {
+		if key != [32]byte{} {
+			b.sitesByKey.set(key, site)
+		}
 	}
 	draft := b.getDraft(site.Tenant)
+	for _, prefix := range site.BackupPrefixes {
+		draft.backups[prefix] = site
+	}
 	index, _ := slices.BinarySearch(draft.siteIDs, site.ID)
 	draft.siteIDs = slices.Insert(draft.siteIDs, index, site.ID)
 	for _, prefix := range site.Prefixes {
@@ -225,8 +233,15 @@ func (b *builder) addSite(site *Site) error {
 func (b *builder) removeSite(site *Site) {
 	b.sites.delete(site.ID)
 	b.sitesByName.delete(site.Name)
-	b.sitesByKey.delete(site.PublicKey)
+	for _, key := range site.PublicKeys {
+		if key != [32]byte{} {
+			b.sitesByKey.delete(key)
+		}
+	}
 	draft := b.getDraft(site.Tenant)
+	for _, prefix := range site.BackupPrefixes {
+		delete(draft.backups, prefix)
+	}
 	if index, found := slices.BinarySearch(draft.siteIDs, site.ID); found {
 		draft.siteIDs = slices.Delete(draft.siteIDs, index, index+1)
 	}
@@ -271,6 +286,7 @@ func (b *builder) getDraft(id wire.TenantID) *tenantDraft {
 			draft.routes = new(bart.Table[*Site])
 		}
 		draft.siteIDs, draft.routeChanges = slices.Clone(draft.siteIDs), draft.routes.Txn()
+		draft.backups = maps.Collect(maps.All(draft.backups))
 		b.drafts[id] = draft
 	}
 	return draft

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"net/netip"
+
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -9,7 +11,7 @@ import (
 type Verdict uint8
 
 const (
-	// SpoofedSource means that the source site is unknown or does not own the source address.
+	// SpoofedSource means that the source site is unknown or neither owns nor backs up the source address.
 	SpoofedSource Verdict = iota
 	// NoRoute means that no site of the tenant owns the destination address.
 	NoRoute
@@ -48,15 +50,39 @@ func (t *Table) Classify(sourceID wire.SiteID, flow *ippacket.Flow) Decision {
 		return Decision{Verdict: SpoofedSource}
 	}
 	tenant := t.tenants.get(source.Tenant)
-	if owner, _ := tenant.routes.Lookup(flow.Source); owner != source {
+	if owner, _ := tenant.routes.Lookup(flow.Source); owner != source && tenant.findBackup(flow.Source) != source {
 		return Decision{Verdict: SpoofedSource}
 	}
 	destination, found := tenant.routes.Lookup(flow.Destination)
 	if !found {
 		return Decision{Verdict: NoRoute}
 	}
+	return t.applyRules(tenant, source, destination, flow)
+}
 
-	query := ruleQuery{flow: flow, source: sourceID, destination: destination.ID}
+// FindBackup returns the site that may get a packet instead of the Destination to which Classify forwards
+// it, or nil. The rules must allow the packet to both sites, so a failure opens no way around a deny rule.
+func (t *Table) FindBackup(sourceID wire.SiteID, flow *ippacket.Flow) *Site {
+	source := t.Site(sourceID)
+	tenant := t.tenants.get(source.Tenant)
+	backup := tenant.findBackup(flow.Destination)
+	if backup == nil || backup == source || t.applyRules(tenant, source, backup, flow).Verdict != Forward {
+		return nil
+	}
+	return backup
+}
+
+// findBackup returns the backup site of the longest prefix that contains address, or nil.
+func (t *tenant) findBackup(address netip.Addr) *Site {
+	if len(t.backups) == 0 {
+		return nil
+	}
+	prefix, _, _ := t.routes.LookupPrefixLPM(netip.PrefixFrom(address, address.BitLen()))
+	return t.backups[prefix]
+}
+
+func (t *Table) applyRules(tenant *tenant, source, destination *Site, flow *ippacket.Flow) Decision {
+	query := ruleQuery{flow: flow, source: source.ID, destination: destination.ID}
 	query.assumeDenyMatches = flow.Fragment == ippacket.AmbiguousFirstFragment
 	rule := query.findRule(tenant.rules, t.sharedRules)
 	if rule != nil && rule.class == denyClass && flow.Fragment.IsLater() {
@@ -70,5 +96,5 @@ func (t *Table) Classify(sourceID wire.SiteID, flow *ippacket.Flow) Decision {
 	if class == nil {
 		return Decision{Verdict: Denied, Destination: destination, Rule: rule}
 	}
-	return Decision{Verdict: Forward, Destination: destination, Class: class, Rule: rule, IsSourceRevoked: source.PublicKey == [32]byte{}}
+	return Decision{Verdict: Forward, Destination: destination, Class: class, Rule: rule, IsSourceRevoked: source.CountEdges() == 0}
 }

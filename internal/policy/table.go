@@ -22,10 +22,12 @@ type Site struct {
 	PoPs []wire.PoPID
 	// ClassRatesMbps has no entry for a class without a limit.
 	ClassRatesMbps map[wire.ClassID]float64
-	// PublicKey is zero before the site's edge joins and after a revocation.
-	PublicKey [32]byte
-	Name      string
-	Prefixes  []netip.Prefix
+	// PublicKeys is indexed by edge. A key is zero before the edge joins and after its revocation.
+	PublicKeys [wire.MaxEdges][32]byte
+	Name       string
+	Prefixes   []netip.Prefix
+	// BackupPrefixes are Prefixes of other sites. See Table.FindBackup.
+	BackupPrefixes []netip.Prefix
 
 	// The names are kept to compile the site again when the object behind one is replaced.
 	tenantName       string
@@ -35,6 +37,16 @@ type Site struct {
 
 // TenantName returns the name of the site's tenant.
 func (s *Site) TenantName() string { return s.tenantName }
+
+// CountEdges returns the number of edges that have a key.
+func (s *Site) CountEdges() (edgeCount int) {
+	for _, key := range s.PublicKeys {
+		if key != [32]byte{} {
+			edgeCount++
+		}
+	}
+	return edgeCount
+}
 
 // Class is a compiled traffic class. It is immutable.
 type Class struct {
@@ -46,6 +58,7 @@ type Class struct {
 
 type tenant struct {
 	routes       *bart.Table[*Site]
+	backups      map[netip.Prefix]*Site
 	rules        *ruleList // nil without a policy
 	siteIDs      []wire.SiteID
 	prefixDigest uint64

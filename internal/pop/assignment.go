@@ -3,6 +3,7 @@ package pop
 import (
 	"hash/maphash"
 	"net/netip"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,8 +43,10 @@ func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
 			maphash.WriteComparable(&digest, entry.digest)
 		}
 	}
-	for _, prefix := range site.Prefixes {
-		maphash.WriteComparable(&digest, prefix)
+	for _, prefixes := range [...][]netip.Prefix{site.Prefixes, site.BackupPrefixes} {
+		for _, prefix := range prefixes {
+			maphash.WriteComparable(&digest, prefix)
+		}
 	}
 	status.SiteDigest, status.RoutesDigest = digest.Sum64(), w.config.policy.PrefixDigest(site.Tenant)
 	return status
@@ -81,7 +84,7 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 		Generation: s.generation,
 		Revision:   s.revision,
 		SiteId:     uint32(site.ID),
-		Prefixes:   appendPrefixes(nil, site.Prefixes),
+		Prefixes:   appendPrefixes(nil, slices.Concat(site.Prefixes, site.BackupPrefixes)),
 	}
 	for _, id := range site.PoPs {
 		if entry := s.findPoP(id); entry != nil {
@@ -96,8 +99,10 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 		update.IsDelta, assignment.Routes, update.WithdrawnRoutes = true, appendPrefixes(nil, added), appendPrefixes(nil, withdrawn)
 	default:
 		for other := range s.policy.TenantSites(site.Tenant) {
-			if other.ID != site.ID {
-				assignment.Routes = appendPrefixes(assignment.Routes, other.Prefixes)
+			for _, prefix := range other.Prefixes {
+				if other.ID != site.ID && !slices.Contains(site.BackupPrefixes, prefix) {
+					assignment.Routes = append(assignment.Routes, prefix.String())
+				}
 			}
 		}
 	}

@@ -101,7 +101,7 @@ func (s *snapshot) recordMoves(now time.Duration, previous *policy.Table, update
 	for _, object := range update.GetPut() {
 		id := wire.SiteID(object.GetSite().GetId())
 		before, after := previous.Site(id), s.policy.Site(id)
-		if before == nil || after == nil || after.PublicKey == [32]byte{} {
+		if before == nil || after == nil || after.CountEdges() == 0 {
 			continue
 		}
 		if slices.ContainsFunc(after.PoPs, func(pop wire.PoPID) bool { return !slices.Contains(before.PoPs, pop) }) {

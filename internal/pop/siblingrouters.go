@@ -125,11 +125,11 @@ func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.R
 // attachSiblingRouter replaces only a way to the site that has stopped working.
 func (w *worker) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
 	site, attached := w.node.snapshot.Load().policy.Site(id), w.node.sites.find(id)
-	if site == nil || site.PublicKey == [32]byte{} {
+	if site == nil || site.PublicKeys[0] == [32]byte{} {
 		return
 	}
 	if attached.getQuality() <= health.Suspect {
-		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKey, owner: owner, worker: w.node.selectSiteWorker(id)}}
+		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKeys[0], owner: owner, worker: w.node.selectSiteWorker(id)}}
 		w.node.attachSite(attached, site)
 	}
 	if tunnel, ok := attached.tunnel.(*siblingTunnel); ok && tunnel.owner == owner {

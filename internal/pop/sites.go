@@ -116,7 +116,7 @@ func (n *Node) attachSite(attached *attachedSite, site *policy.Site) {
 
 // refreshSite applies current to an attached site. The caller holds configMutex.
 func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
-	if site := current.policy.Site(attached.id); site == nil || site.PublicKey != attached.getPublicKey() {
+	if site := current.policy.Site(attached.id); site == nil || !slices.Contains(site.PublicKeys[:], attached.getPublicKey()) {
 		n.detachSite(attached)
 	} else {
 		attached.configureRates(site)

@@ -91,8 +91,10 @@ type Token struct {
 	// For JOIN: kind is pop, site or replica.
 	Subject *Reference `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Both are assigned by the controller.
-	CreateTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	CreateTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// For JOIN: lets an edge take the place of one that has joined. Without it, that join is refused.
+	ReplacesEdge  bool `protobuf:"varint,20,opt,name=replaces_edge,json=replacesEdge,proto3" json:"replaces_edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Token) GetExpireTime() *timestamppb.Timestamp {
 		return x.ExpireTime
 	}
 	return nil
+}
+
+func (x *Token) GetReplacesEdge() bool {
+	if x != nil {
+		return x.ReplacesEdge
+	}
+	return false
 }
 
 type CreateTokensRequest struct {
@@ -737,7 +746,7 @@ var File_vasterline_v1_access_service_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_access_service_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/v1/access_service.proto\x12\rvasterline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\"vasterline/v1/config_service.proto\"\xde\x02\n" +
+	"\"vasterline/v1/access_service.proto\x12\rvasterline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\"vasterline/v1/config_service.proto\"\x83\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.vasterline.v1.Token.RoleR\x04role\x12\x16\n" +
@@ -746,7 +755,8 @@ const file_vasterline_v1_access_service_proto_rawDesc = "" +
 	"\vcreate_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12;\n" +
 	"\vexpire_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"L\n" +
+	"expireTime\x12#\n" +
+	"\rreplaces_edge\x18\x14 \x01(\bR\freplacesEdge\"L\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADMIN\x10\x01\x12\r\n" +

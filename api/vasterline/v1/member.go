@@ -62,6 +62,9 @@ func (x *Pop) ListJoinedMembers() (joined []*Member) {
 // HasJoined reports whether any member has an identity.
 func (x *Pop) HasJoined() bool { return x.GetIdentity() != nil || len(x.ListJoinedMembers()) > 0 }
 
+// HasJoined reports whether either edge has an identity.
+func (x *Site) HasJoined() bool { return x.GetIdentity() != nil || x.GetSecondIdentity() != nil }
+
 // FindIdentityField returns the field with the identity of one node of a PoP or site, or nil if the
 // object declares no node with index.
 func (x *Object) FindIdentityField(index uint32) **Identity {
@@ -70,6 +73,8 @@ func (x *Object) FindIdentityField(index uint32) **Identity {
 		return &x.GetPop().Identity
 	case index == 0 && x.GetSite() != nil:
 		return &x.GetSite().Identity
+	case index == 1 && x.GetSite() != nil:
+		return &x.GetSite().SecondIdentity
 	case member != nil:
 		return &member.Identity
 	}

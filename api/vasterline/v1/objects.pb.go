@@ -695,8 +695,13 @@ type Site struct {
 	// Lets other prefixes of the tenant lie inside this site's, as for a hub with a default route.
 	// The longest prefix wins.
 	AllowNestedPrefixes bool `protobuf:"varint,8,opt,name=allow_nested_prefixes,json=allowNestedPrefixes,proto3" json:"allow_nested_prefixes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The site's second edge. Operations and join tokens name it "SITE/1", and the first one "SITE/0".
+	SecondIdentity *Identity `protobuf:"bytes,20,opt,name=second_identity,json=secondIdentity,proto3" json:"second_identity,omitempty"`
+	// Prefixes of other sites of the tenant. This site gets their packets while their owner is unreachable,
+	// and may always send from them. A prefix has at most one backup site.
+	BackupPrefixes []string `protobuf:"bytes,21,rep,name=backup_prefixes,json=backupPrefixes,proto3" json:"backup_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -783,6 +788,20 @@ func (x *Site) GetAllowNestedPrefixes() bool {
 		return x.AllowNestedPrefixes
 	}
 	return false
+}
+
+func (x *Site) GetSecondIdentity() *Identity {
+	if x != nil {
+		return x.SecondIdentity
+	}
+	return nil
+}
+
+func (x *Site) GetBackupPrefixes() []string {
+	if x != nil {
+		return x.BackupPrefixes
+	}
+	return nil
 }
 
 // Class is a traffic class.
@@ -1190,7 +1209,7 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\",\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\"\xf1\x02\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\"\xdc\x03\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x123\n" +
@@ -1199,7 +1218,9 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x12\n" +
 	"\x04pops\x18\x06 \x03(\tR\x04pops\x12Q\n" +
 	"\x10class_rates_mbps\x18\a \x03(\v2'.vasterline.v1.Site.ClassRatesMbpsEntryR\x0eclassRatesMbps\x122\n" +
-	"\x15allow_nested_prefixes\x18\b \x01(\bR\x13allowNestedPrefixes\x1aA\n" +
+	"\x15allow_nested_prefixes\x18\b \x01(\bR\x13allowNestedPrefixes\x12@\n" +
+	"\x0fsecond_identity\x18\x14 \x01(\v2\x17.vasterline.v1.IdentityR\x0esecondIdentity\x12'\n" +
+	"\x0fbackup_prefixes\x18\x15 \x03(\tR\x0ebackupPrefixes\x1aA\n" +
 	"\x13ClassRatesMbpsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe1\x01\n" +
@@ -1286,15 +1307,16 @@ var file_vasterline_v1_objects_proto_depIdxs = []int32{
 	14, // 11: vasterline.v1.Port.path_capacity_overrides_mbps:type_name -> vasterline.v1.Port.PathCapacityOverridesMbpsEntry
 	3,  // 12: vasterline.v1.Site.identity:type_name -> vasterline.v1.Identity
 	15, // 13: vasterline.v1.Site.class_rates_mbps:type_name -> vasterline.v1.Site.ClassRatesMbpsEntry
-	0,  // 14: vasterline.v1.Class.objective:type_name -> vasterline.v1.Class.Objective
-	11, // 15: vasterline.v1.Policy.rules:type_name -> vasterline.v1.Rule
-	1,  // 16: vasterline.v1.ConfigUpdate.deleted:type_name -> vasterline.v1.Object
-	1,  // 17: vasterline.v1.ConfigUpdate.put:type_name -> vasterline.v1.Object
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 14: vasterline.v1.Site.second_identity:type_name -> vasterline.v1.Identity
+	0,  // 15: vasterline.v1.Class.objective:type_name -> vasterline.v1.Class.Objective
+	11, // 16: vasterline.v1.Policy.rules:type_name -> vasterline.v1.Rule
+	1,  // 17: vasterline.v1.ConfigUpdate.deleted:type_name -> vasterline.v1.Object
+	1,  // 18: vasterline.v1.ConfigUpdate.put:type_name -> vasterline.v1.Object
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_objects_proto_init() }

@@ -23,7 +23,7 @@ func (s *server) ListJoinPops(ctx context.Context, _ *connect.Request[vasterline
 		return nil, err
 	}
 	response := &vasterlinev1.ListJoinPopsResponse{}
-	if site := state.FindObject(token.Subject.Kind, token.Subject.Name).GetSite(); site != nil && len(site.Pops) == 0 {
+	if site := state.FindNodeObject(token.Subject.Kind, token.Subject.Name).GetSite(); site != nil && len(site.Pops) == 0 {
 		response.Pops = state.ListJoinPops()
 	}
 	return connect.NewResponse(response), nil
@@ -75,7 +75,7 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 func (s *server) requireJoinedPop(ctx context.Context, siteName string) error {
 	hasJoinedPop := func() bool {
 		state := s.Machine.State()
-		popNames := state.FindObject(vasterlinev1.KindSite, siteName).GetSite().GetPops()
+		popNames := state.FindNodeObject(vasterlinev1.KindSite, siteName).GetSite().GetPops()
 		return len(popNames) == 0 || slices.ContainsFunc(popNames, func(name string) bool {
 			return state.FindObject(vasterlinev1.KindPop, name).GetPop().HasJoined()
 		})
