@@ -100,7 +100,9 @@ func (e *estimate) recordBound(bound measurement) {
 	if e.candidate.isRefutedBy(bound) {
 		e.candidate = measurement{}
 	}
-	if !e.isReduced() || !(measurement{rateBps: e.measuredBps, measuredAt: e.measuredAt}).isRefutedBy(bound) {
+	// No bound is far above an estimate that is close to the declared capacity.
+	current := measurement{min(e.measuredBps, e.declaredBps*(healthyFactor-tolerance)), e.measuredAt}
+	if !e.isReduced() || !current.isRefutedBy(bound) {
 		return
 	}
 	if bound.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +112,9 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	state, port := &sent.outbound, &n.ports[sent.provider].outbound
 	if portQueue.rateBps > 0 {
 		isCertain := pathQueue.rateBps == 0 || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
-		n.recordPortQueue(sent, portQueue, isOverflow, isCertain)
+		// The bytes of a port with one loaded path fit as well as those of that path, but for chance.
+		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-maxCutFactor && portQueue.rateBps < port.getCapacity()/2
+		n.recordPortQueue(sent, portQueue, isOverflow, isCertain && !isPathFull)
 	}
 	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
 	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
