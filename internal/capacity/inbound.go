@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The base delay is the minimum of the last one to two baseWindows.
+	// A path is no longer heard one baseWindow after the last window of its base delay.
 	baseWindow = time.Second
 	// shorterDelay is the fall of a steady base delay that suggests another fiber.
 	shorterDelay = 3 * time.Millisecond
@@ -68,29 +68,26 @@ type peerSample struct {
 	arrivedAt, delay time.Duration
 }
 
-// baseDelay tracks the least raw delay of a path.
+// baseDelay notices when a path becomes faster.
 type baseDelay struct {
-	// minima holds the current and the previous baseWindow.
-	minima    [2]wire.Timestamp
-	windowEnd time.Duration
+	link.BaseDelay
 	// reference is the base delay at the start of the window, or after its last fall.
 	reference wire.Timestamp
 }
 
-func (b *baseDelay) getRawDelay() wire.Timestamp { return link.MinRawDelay(b.minima[0], b.minima[1]) }
-
 // addSample sets isReset after an outage or a restart. A path keeps the order of its datagrams, so a
 // fall of its delay comes in small steps.
 func (b *baseDelay) addSample(arrivedAt time.Duration, rawDelay wire.Timestamp) (hasFallen, isReset bool) {
-	switch {
-	case arrivedAt > b.windowEnd+baseWindow || rawDelay.Sub(b.getRawDelay()).Abs() > time.Second:
-		*b = baseDelay{[2]wire.Timestamp{rawDelay, rawDelay}, arrivedAt + baseWindow, rawDelay - wire.NewTimestamp(time.Second)}
+	previous, isNewWindow := b.GetRawDelay(), arrivedAt > b.GetWindowEnd()
+	if rawDelay.Sub(previous).Abs() > time.Second { // The peer has another clock.
+		b.BaseDelay = link.BaseDelay{}
+	}
+	if b.AddSample(arrivedAt, rawDelay) {
+		b.reference = rawDelay - wire.NewTimestamp(time.Second)
 		return false, true
-	case arrivedAt > b.windowEnd:
-		b.reference = b.getRawDelay()
-		b.minima, b.windowEnd = [2]wire.Timestamp{rawDelay, b.minima[0]}, arrivedAt+baseWindow
-	default:
-		b.minima[0] = link.MinRawDelay(b.minima[0], rawDelay)
+	}
+	if isNewWindow {
+		b.reference = previous
 	}
 	if hasFallen = b.reference.Sub(rawDelay) > shorterDelay; hasFallen {
 		b.reference = rawDelay
@@ -115,7 +112,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	var output actions
 
 	port.mutex.Lock()
-	lastHeardAt := state.base.windowEnd
+	lastHeardAt := state.base.GetWindowEnd()
 	hasFallen, isReset := state.base.addSample(arrivedAt, rawDelay)
 	if isReset {
 		state.senderPort = nil
@@ -127,7 +124,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
 	}
 	s := sample{
-		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.getRawDelay()),
+		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.GetRawDelay()),
 		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: reception.MissingCount,
 		delayingBytes: max(min(reception.WireBytes, wire.UnderlayMTU)-maxProbeBytes, 0),
 	}
@@ -244,7 +241,7 @@ func (p *inboundPath) fitPortOverflow(peak interval, pathFit queueFit) queueFit 
 }
 
 func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
-	return wire.NewTimestamp(arrivedAt) - p.base.getRawDelay()
+	return wire.NewTimestamp(arrivedAt) - p.base.GetRawDelay()
 }
 
 // updateInbound measures the load and the lower bounds of one port and its paths.

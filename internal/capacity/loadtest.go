@@ -49,7 +49,7 @@ type testShare struct {
 }
 
 // isHeard needs the mutex of the inbound port.
-func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.windowEnd+baseWindow }
+func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.GetWindowEnd()+baseWindow }
 
 // divideTest divides the padding of a port among its loaded paths, in proportion to their loads.
 // From level 1 on, idle paths join if fewer than referenceCount are loaded.

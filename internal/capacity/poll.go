@@ -31,7 +31,7 @@ type pendingPadding struct {
 
 // addFeedback needs the mutex of the inbound port.
 func (a *actions) addFeedback(received *path, feedback wire.LoadFeedback) {
-	feedback.Provider, feedback.RawDelay = received.provider, received.inbound.base.getRawDelay()
+	feedback.Provider, feedback.RawDelay = received.provider, received.inbound.base.GetRawDelay()
 	a.feedback = append(a.feedback, pendingFeedback{received.peer, feedback})
 }
 
