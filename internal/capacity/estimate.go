@@ -12,7 +12,7 @@ const (
 	tolerance = 0.02
 	// Under jitter, the queue of a healthy link may have only maxCutFactor of the declared capacity. After
 	// so small a cut, the tests are inconclusive, and their lower bound limits bulk.
-	maxCutFactor = 0.92
+	maxCutFactor = 0.948
 	// healthyFactor of the capacity is the least lower bound that a healthy link without noise has.
 	healthyFactor = 0.96
 	// Two queues agree if their rates differ by less than maxSpread.

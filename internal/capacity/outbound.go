@@ -113,7 +113,7 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	if portQueue.rateBps > 0 {
 		isCertain := pathQueue.rateBps == 0 || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
 		// The bytes of a port with one loaded path fit as well as those of that path, but for chance.
-		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-maxCutFactor && portQueue.rateBps < port.getCapacity()/2
+		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-fullUtilization && portQueue.rateBps < port.getCapacity()/2
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain && !isPathFull)
 	}
 	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
