@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,17 +22,14 @@ import (
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
 	"vasterline.dev/vasterline/internal/controller/planner"
-	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/edge"
 	"vasterline.dev/vasterline/internal/lab/scenario"
 	"vasterline.dev/vasterline/internal/lab/underlay"
+	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pki"
-	"vasterline.dev/vasterline/internal/pop"
 	"vasterline.dev/vasterline/internal/revision"
-	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/tun"
-	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -53,9 +51,11 @@ type backbone struct {
 	planner    *planner.Planner
 	term       uint32
 	stopLeader func()
-	pops       []*popProcess
-	sites      []*siteProcess
-	flows      []*flow
+	// members is indexed by PoP, then member. pops holds each member 0.
+	members [][]*popProcess
+	pops    []*popProcess
+	sites   []*siteProcess
+	flows   []*flow
 	// isHeadless cuts every PoP off from the planner.
 	isHeadless atomic.Bool
 	authority  *pki.Authority
@@ -65,22 +65,6 @@ type backbone struct {
 	mutex sync.Mutex
 	// fixedObjects are the providers, tenants, classes and policies.
 	fixedObjects []*v1.Object
-}
-
-type popProcess struct {
-	object     *v1.Pop
-	privateKey *ecdh.PrivateKey
-	stop       func()
-	pause
-	isStopped atomic.Bool
-	store     atomic.Pointer[configStore]
-	// wrapConn may be nil.
-	wrapConn func(workerIndex int, conn udpio.Conn) udpio.Conn
-	// These are guarded by backbone.mutex.
-	node         *pop.Node
-	storedRoutes *route.Table
-	// missedRoutes is the last table that a partition kept from the PoP.
-	missedRoutes *route.Table
 }
 
 type siteProcess struct {
@@ -108,6 +92,8 @@ type backboneOptions struct {
 	initialFaults []string
 	// wrapTime, if set, is how long after its start each node's wire.Timestamp wraps.
 	wrapTime time.Duration
+	// memberCounts is underlay.members of a scenario.
+	memberCounts map[string]int
 	// host, if set, makes every node run late.
 	host *busyHost
 }
@@ -116,6 +102,7 @@ type backboneOptions struct {
 func runBackbone(t *testing.T, options backboneOptions, test func(*backbone)) {
 	t.Helper()
 	description := scenario.Default()
+	description.Underlay.Members = options.memberCounts
 	description.Seed, description.Sites.Count, description.Sites.Tenants = options.seed, max(options.siteCount, options.popCount), 1
 	description.Underlay.PoPs, description.Underlay.PathsFile = options.popCount, options.pathsFile
 	description.Underlay.PathCapacityMbps, description.Underlay.PortCapacityMbps = cmp.Or(options.pathMbps, 100), cmp.Or(options.portMbps, 1000)
@@ -137,7 +124,9 @@ func runBackbone(t *testing.T, options backboneOptions, test func(*backbone)) {
 			b.network.applyFault(fault)
 		}
 		b.start()
-		time.Sleep(convergenceTime)
+		if time.Sleep(convergenceTime); topology.CountMembers() > len(b.pops) {
+			time.Sleep(member.WarmUpDuration)
+		}
 		test(b)
 	})
 }
@@ -166,8 +155,8 @@ func (b *backbone) start() {
 	b.config.Store(&revision.Config{})
 	b.commitUpdate(b.buildFullUpdate())
 	b.electLeader()
-	for index := range b.pops {
-		b.startPoP(index)
+	for _, process := range slices.Concat(b.members...) {
+		b.startMember(process)
 	}
 	for index := range b.sites {
 		b.startEdge(index)
@@ -182,7 +171,7 @@ func (b *backbone) electLeader() {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, process := range b.pops {
+	for _, process := range slices.Concat(b.members...) {
 		if process.storedRoutes != nil {
 			b.planner.HandleInstalledTable(process.storedRoutes)
 		}
@@ -243,14 +232,8 @@ func (b *backbone) createObjects() {
 	for id, name := range topology.Providers {
 		b.fixedObjects = append(b.fixedObjects, v1.NewObject(&v1.Provider{Name: name, Id: uint32(id)}))
 	}
-	for index, location := range topology.PoPs {
-		privateKey, identity := b.newIdentity()
-		object := &v1.Pop{Name: location.Name, Id: uint32(index + 1), Identity: identity}
-		for provider, name := range topology.Providers {
-			address := addressPlan.GetAdvertisedAddress(underlay.Endpoint{Kind: underlay.KindPoP, Index: index}, provider)
-			object.Ports = append(object.Ports, &v1.Port{Provider: name, Address: address.String(), CapacityMbps: topology.PortCapacityMbps, PathCapacityMbps: cmp.Or(b.options.pathMbps, 100)})
-		}
-		b.pops = append(b.pops, &popProcess{object: object, privateKey: privateKey})
+	for index := range topology.PoPs {
+		b.createPoP(index)
 	}
 	for index, location := range topology.Sites {
 		privateKey, identity := b.newIdentity()
@@ -272,74 +255,6 @@ func (b *backbone) buildFullUpdate() *v1.ConfigUpdate {
 	}
 	update.Put = append(update.Put, b.fixedObjects...)
 	return update
-}
-
-func (b *backbone) publishTables(tables map[wire.PoPID]*route.Table) {
-	b.network.recordEpoch(tables)
-	if b.isHeadless.Load() {
-		return
-	}
-	for id, table := range tables {
-		// PoPs install an epoch at different times, so they forward for each other on mixed epochs.
-		time.AfterFunc(2*controlDelay*time.Duration(id)/time.Duration(len(b.pops)), func() { b.installRoutes(int(id)-1, table) })
-	}
-}
-
-// installRoutes installs table or, if that is nil, the one that the PoP has missed.
-func (b *backbone) installRoutes(index int, table *route.Table) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	process := b.pops[index]
-	if table = cmp.Or(table, process.missedRoutes); b.network.isPartitioned(index) {
-		process.missedRoutes = table
-	} else if table != nil && (process.storedRoutes == nil || table.Epoch > process.storedRoutes.Epoch) {
-		process.storedRoutes = table
-		assert.NoError(b.t, process.node.InstallRoutes(table))
-	}
-}
-
-// startPoP starts a PoP with its stored routes.
-func (b *backbone) startPoP(index int) {
-	process, ports := b.pops[index], map[string]netip.AddrPort{}
-	for _, port := range process.object.GetPorts() {
-		ports[port.GetProvider()] = netip.MustParseAddrPort(port.GetAddress())
-	}
-	node, err := pop.New(pop.Options{
-		ID: wire.PoPID(index + 1), PrivateKey: process.privateKey, Ports: ports, WorkerCount: max(b.options.workerCount, 1),
-		Listen: process.wrapListen(b.wrapBusyListen(index, true)), Environment: b.newEnvironment(), Logger: logger,
-	})
-	require.NoError(b.t, err)
-	b.restoreConfig(process, node)
-	process.isStopped.Store(false)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if process.node = node; process.storedRoutes != nil {
-		require.NoError(b.t, node.InstallRoutes(process.storedRoutes))
-	}
-	stopNode := b.startTask(node.Run)
-	stopReports := b.startTask(func(ctx context.Context) error { return b.sendReports(ctx, index, process, node) })
-	process.stop = func() {
-		process.isStopped.Store(true)
-		stopNode()
-		stopReports()
-	}
-}
-
-func (b *backbone) sendReports(ctx context.Context, index int, process *popProcess, node *pop.Node) error {
-	for ctxtime.Sleep(ctx, 50*time.Millisecond) == nil {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-node.ReportChanges():
-		case <-time.After(450 * time.Millisecond):
-		}
-		if report := node.BuildReport(); !b.isHeadless.Load() && !b.network.isPartitioned(index) {
-			b.installRoutes(index, nil)
-			b.confirmConfig(process)
-			time.AfterFunc(controlDelay, func() { b.planner.HandleReport(report) })
-		}
-	}
-	return nil
 }
 
 func (b *backbone) buildEndpoint(name string) *v1.PopEndpoint {

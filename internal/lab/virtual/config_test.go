@@ -51,10 +51,11 @@ func (b *backbone) restoreConfig(process *popProcess, node *pop.Node) {
 	if previous := process.store.Load(); previous != nil {
 		stored = previous.GetConfig()
 	}
-	restored, err := new(revision.Config).ApplyUpdate(stored.BuildStoredSnapshot())
-	require.NoError(b.t, err)
-	store.config.Store(&revision.Config{})
-	require.NoError(b.t, store.AdoptConfig(restored))
+	if store.config.Store(emptyDisk.config); stored != emptyDisk.config {
+		restored, err := new(revision.Config).ApplyUpdate(stored.BuildStoredSnapshot())
+		require.NoError(b.t, err)
+		require.NoError(b.t, store.AdoptConfig(restored))
+	}
 	node.SpreadConfig(store, b.authority.Verifier())
 	process.store.Store(store)
 }
@@ -91,7 +92,7 @@ func (b *backbone) publishUpdate(update *v1.ConfigUpdate) {
 
 func (b *backbone) receivesFromController(process *popProcess) bool {
 	isPaused := time.Now().UnixNano() < process.resumeAt.Load()
-	return !isPaused && !process.isStopped.Load() && !b.network.isPartitioned(int(process.object.GetId())-1)
+	return !isPaused && !process.isStopped.Load() && !b.network.isPartitioned(process.endpoint)
 }
 
 // confirmConfig is the leader's answer to a report.

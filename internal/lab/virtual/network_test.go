@@ -34,8 +34,8 @@ type network struct {
 	epochs map[wire.Epoch]map[wire.PoPID]*route.Table
 	// hops holds the path on which each flow's first copy last left each PoP.
 	hops map[flowHop]underlay.PathID
-	// backboneTotal and accessTotal count what nodes have sent.
-	backboneTotal, accessTotal trafficTotal
+	// These count what nodes have sent.
+	backboneTotal, accessTotal, lanTotal trafficTotal
 	// queues is nil unless capacity is enforced.
 	queues map[queueKey]*linkQueue
 	links  map[linkID]*linkState
@@ -98,12 +98,13 @@ func (n *network) setFaults(faults []*underlay.Fault) {
 	n.faults, n.state = faults, underlay.NewState(n.topology, values)
 }
 
-// isPartitioned reports whether a partition event cuts a PoP off from the controller.
-func (n *network) isPartitioned(pop int) bool {
+// isPartitioned reports whether a fault cuts a member off from the controller.
+func (n *network) isPartitioned(member underlay.Endpoint) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	member.Kind = underlay.KindPoPControl
 	for provider := range n.topology.Providers {
-		if !n.state.GetLink(underlay.Endpoint{Kind: underlay.KindPoPControl, Index: pop}, underlay.Endpoint{Kind: underlay.KindController}, provider).Down {
+		if !n.state.GetLink(member, underlay.Endpoint{Kind: underlay.KindController}, provider).Down {
 			return false
 		}
 	}
@@ -140,6 +141,8 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 			return false
 		}
 		datagram.Destination = addressPlan.GetListenAddress(destination, 0)
+	case underlay.IsLAN(source, destination):
+		total = &n.lanTotal
 	default:
 		total = &n.backboneTotal
 		n.checkRouteHeaders(datagram.Data, source.Index, destination.Index, provider)

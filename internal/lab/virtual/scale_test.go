@@ -10,13 +10,16 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"google.golang.org/protobuf/proto"
+
+	"vasterline.dev/vasterline/internal/lab/scenario"
 )
 
 var (
-	scalePoPCount  = flag.Int("pops", 0, "number of PoPs for TestScale")
-	scaleSiteCount = flag.Int("sites", 0, "number of sites for TestScale")
-	scaleCallCount = flag.Int("calls", 550, "number of calls for TestScale")
-	scalePathsFile = flag.String("paths", "", "paths file for TestScale, instead of -pops")
+	scalePoPCount    = flag.Int("pops", 0, "number of PoPs for TestScale")
+	scaleSiteCount   = flag.Int("sites", 0, "number of sites for TestScale")
+	scaleMemberCount = flag.Int("members", 1, "number of members of each PoP for TestScale")
+	scaleCallCount   = flag.Int("calls", 550, "number of calls for TestScale")
+	scalePathsFile   = flag.String("paths", "", "paths file for TestScale, instead of -pops")
 )
 
 // logLoad logs what the nodes send during the next two seconds.
@@ -32,12 +35,12 @@ func (b *backbone) logLoad(phase string) {
 // checkIdleState also logs the size of the reports, and the memory of all nodes together.
 func (b *backbone) checkIdleState() {
 	reportSize, sessionCount := 0, 0
-	for _, process := range b.pops {
+	for _, process := range slices.Concat(b.members...) {
 		report := process.node.BuildReport()
 		reportSize += proto.Size(report)
 		sessionCount += len(report.GetConnectedSites())
 	}
-	assert.Equal(b.t, 2*len(b.sites), sessionCount)
+	assert.Equal(b.t, 2*len(b.sites)*len(b.members[0]), sessionCount)
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
@@ -80,7 +83,11 @@ func TestScale(t *testing.T) {
 	if *scalePoPCount == 0 && *scalePathsFile == "" {
 		t.Skip("it takes minutes; run it with -pops or -paths")
 	}
-	runBackbone(t, backboneOptions{seed: 1, popCount: *scalePoPCount, siteCount: *scaleSiteCount, pathsFile: *scalePathsFile}, func(b *backbone) {
+	options := backboneOptions{
+		seed: 1, popCount: *scalePoPCount, siteCount: *scaleSiteCount, pathsFile: *scalePathsFile,
+		memberCounts: map[string]int{scenario.DefaultMembersKey: *scaleMemberCount},
+	}
+	runBackbone(t, options, func(b *backbone) {
 		b.logLoad("idle")
 		b.checkIdleState()
 		if *scaleCallCount == 0 {
@@ -93,7 +100,7 @@ func TestScale(t *testing.T) {
 			failure failure
 		}{
 			{"provider outage", newUnderlayFailure("{action: set_paths, providers: [a], down: true}")},
-			{"busiest transit PoP", newPoPFailure(b.findBusiestTransit(flows))},
+			{"member 0 of the busiest transit PoP", newPoPFailure(b.findBusiestTransit(flows))},
 		} {
 			outcomes := observeFlows(flows, 4*time.Second, func() {
 				defer test.failure(b)()

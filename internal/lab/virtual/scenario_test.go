@@ -37,6 +37,7 @@ func playScenario(t *testing.T, description *scenario.Scenario) {
 	require.NoError(t, err)
 	options := backboneOptions{
 		seed: description.Seed, popCount: description.Underlay.PoPs, siteCount: description.Sites.Count, pathsFile: description.Underlay.PathsFile,
+		memberCounts: description.Underlay.Members, uplinkCount: description.Sites.Uplinks,
 	}
 	runBackbone(t, options, func(b *backbone) {
 		topology, run := b.network.topology, &evidence.Run{Duration: description.Duration}
@@ -71,7 +72,9 @@ func (p *player) observeDatagram(datagram memnet.Datagram) {
 	destination, provider, _ := p.network.topology.ParseAddress(datagram.Destination.Addr().As4())
 	if source.Kind == underlay.KindPoP && destination.Kind == underlay.KindPoP {
 		hop := evidence.Link{Source: source.Index, Destination: destination.Index, Provider: provider}
-		p.observer.ObserveDatagram(&evidence.Datagram{Link: hop, Payload: datagram.Data, Time: p.readTime()})
+		p.observer.ObserveDatagram(&evidence.Datagram{
+			Link: hop, SourceMember: source.Member, DestinationMember: destination.Member, Payload: datagram.Data, Time: p.readTime(),
+		})
 	}
 }
 
@@ -142,9 +145,13 @@ func (p *player) playEvents() {
 }
 
 func (p *player) applyEvent(event scenario.Event, interval evidence.Interval) (undo func()) {
-	victim, sites := -1, []int(nil)
+	var members []*popProcess
+	var sites []int
 	if event.PoP != "" {
-		victim = p.selectPoP(event.PoP)
+		victim := p.selectPoP(event)
+		if members = p.members[victim]; event.Member != nil {
+			members = []*popProcess{members[*event.Member]}
+		}
 		event.PoP = p.pops[victim].object.GetName()
 		for index, site := range p.sites {
 			if site.object.GetPops()[0] == event.PoP {
@@ -156,11 +163,17 @@ func (p *player) applyEvent(event scenario.Event, interval evidence.Interval) (u
 	}
 	switch event.Action {
 	case scenario.ActionKill, scenario.ActionPause:
-		return p.interruptPoP(victim, event, interval)
+		var undos []func()
+		for _, process := range members {
+			undos = append(undos, p.interruptMember(process, event, interval))
+		}
+		return func() {
+			for _, undo := range undos {
+				undo()
+			}
+		}
 	case scenario.ActionDrain:
-		p.timeline.Drains = append(p.timeline.Drains, evidence.Drain{PoP: victim, Interval: interval})
-		p.setDrained(victim, true)
-		return func() { p.setDrained(victim, false) }
+		return p.drainMembers(members, interval)
 	case scenario.ActionMoveSites:
 		p.swapPoPs(sites)
 		return func() { p.swapPoPs(sites) }
@@ -168,13 +181,15 @@ func (p *player) applyEvent(event scenario.Event, interval evidence.Interval) (u
 	return p.addFault(&underlay.Fault{Event: event, Sites: sites})
 }
 
-func (p *player) selectPoP(name string) int {
-	if index := p.network.topology.FindPoP(name); index >= 0 {
+func (p *player) selectPoP(event scenario.Event) int {
+	if index := p.network.topology.FindPoP(event.PoP); index >= 0 {
 		return index
 	}
 	loads := p.observer.CountRecentTransit(p.readTime())
-	if name == scenario.PoPBusiestHome {
-		for index := range loads {
+	for index := range loads {
+		if event.Member != nil && *event.Member >= len(p.members[index]) {
+			loads[index] = -1
+		} else if event.PoP == scenario.PoPBusiestHome {
 			loads[index] = len(p.listSitesAt(index))
 		}
 	}
@@ -196,26 +211,42 @@ func (p *player) addFault(added *underlay.Fault) (undo func()) {
 	}
 }
 
-// interruptPoP kills or pauses a PoP, unless another event already has.
-func (p *player) interruptPoP(index int, event scenario.Event, interval evidence.Interval) (undo func()) {
-	if slices.ContainsFunc(p.timeline.NodeOutages, func(o evidence.NodeOutage) bool { return o.Index == index && o.Overlaps(interval) }) {
+// interruptMember kills or pauses a member, unless another event already has.
+func (p *player) interruptMember(process *popProcess, event scenario.Event, interval evidence.Interval) (undo func()) {
+	outage := evidence.NodeOutage{
+		Role: evidence.RolePoP, Index: process.endpoint.Index, Member: process.endpoint.Member, Interval: interval,
+		IsDiskEmpty: event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskStale,
+	}
+	if slices.ContainsFunc(p.timeline.NodeOutages, func(o evidence.NodeOutage) bool {
+		return o.Index == outage.Index && o.Member == outage.Member && o.Overlaps(interval)
+	}) {
 		return func() {}
 	}
-	process, losesDisk := p.pops[index], event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskStale
-	p.timeline.NodeOutages = append(p.timeline.NodeOutages, evidence.NodeOutage{Role: evidence.RolePoP, Index: index, Interval: interval, IsDiskEmpty: losesDisk})
+	p.timeline.NodeOutages = append(p.timeline.NodeOutages, outage)
 	if event.Action == scenario.ActionPause {
-		process.resumeAt.Store(p.origin.Add(interval.End).UnixNano())
-		return p.addFault(&underlay.Fault{Event: scenario.Event{Action: scenario.ActionPartition, PoPs: []string{event.PoP}}})
+		process.resumeAt.Store(p.origin.Add(min(interval.End, p.input.Run.Duration+time.Second)).UnixNano())
+		return func() {}
 	}
 	process.stop()
 	return func() {
-		if losesDisk {
-			p.mutex.Lock()
-			process.storedRoutes, process.missedRoutes = nil, cmp.Or(process.storedRoutes, process.missedRoutes)
-			p.mutex.Unlock()
+		if outage.IsDiskEmpty {
+			p.replaceDisk(process, emptyDisk)
 		}
-		p.startPoP(index)
+		p.startMember(process)
 	}
+}
+
+func (p *player) drainMembers(members []*popProcess, interval evidence.Interval) (undo func()) {
+	pop := members[0].endpoint.Index
+	for _, process := range members {
+		p.timeline.Drains = append(p.timeline.Drains, evidence.Drain{PoP: pop, Member: process.endpoint.Member, Interval: interval})
+	}
+	if len(members) < len(p.members[pop]) {
+		p.setMemberDrained(members[0], true)
+		return func() { p.setMemberDrained(members[0], false) }
+	}
+	p.setDrained(pop, true)
+	return func() { p.setDrained(pop, false) }
 }
 
 func (p *player) swapPoPs(sites []int) {
