@@ -39,7 +39,9 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 			drained.Add(listed.Index)
 		}
 	}
-	group.Configure(joined, drained)
+	if toCheck := group.Configure(joined, drained); toCheck != 0 {
+		r.checkMembers(r.pops[len(r.pops)-1], toCheck)
+	}
 	return previous
 }
 

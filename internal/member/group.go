@@ -20,6 +20,8 @@ type Group struct {
 
 	mutex           sync.Mutex
 	joined, drained wire.MemberSet
+	// undrained holds the members without a status since their drain ended.
+	undrained wire.MemberSet
 	// reported holds the members that another node has reported as unusable, until their next status.
 	reported wire.MemberSet
 	// unconfirmed holds the members without a status since the link to lastFailed failed. The whole PoP may have.
@@ -39,9 +41,14 @@ func (g *Group) GetView() *View {
 	return &emptyView
 }
 
-// Configure replaces the set of members.
-func (g *Group) Configure(joined, drained wire.MemberSet) {
-	g.update(func() { g.joined, g.drained = joined, drained })
+// Configure replaces the set of members, and returns those whose links must be checked now. A member gets
+// traffic after its drain only once it answers, because it may have restarted while its link was idle.
+func (g *Group) Configure(joined, drained wire.MemberSet) (toCheck wire.MemberSet) {
+	g.update(func() {
+		toCheck = joined & g.drained &^ drained &^ g.GetView().Eligible
+		g.joined, g.drained, g.undrained = joined, drained, g.undrained|toCheck
+	})
+	return toCheck
 }
 
 // ForgetMember precedes the first session with a new key of a member.
@@ -79,6 +86,7 @@ func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toC
 		}
 		g.reported = (g.reported | toCheck) &^ (1 << index)
 		g.unconfirmed &^= 1 << index
+		g.undrained &^= 1 << index
 		g.statuses[index] = status
 	})
 	return toCheck
@@ -125,7 +133,7 @@ func (g *Group) buildView() (view View) {
 	}
 	view.Joined = g.joined
 	// Loss and hold-downs are not criteria: members share their paths, and an idle link has seen neither.
-	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.drained)
+	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained)
 	view.Claiming &= view.Working
 	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()

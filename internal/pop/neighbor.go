@@ -127,11 +127,12 @@ func (n *Node) configureLinks(remote *neighbor, endpoint *vasterlinev1.PopEndpoi
 			configured.config.Addresses[provider].LocalIndex = ports.Addresses[provider].LocalIndex
 		}
 	}
-	remote.members.Configure(joined, drained)
+	toCheck := remote.members.Configure(joined, drained)
 	for configured := range remote.allLinks {
 		configured.config.Profile = n.selectProfile(configured)
 		configured.peer.Configure(&configured.config)
 	}
+	remote.checkMembers(toCheck)
 }
 
 func (n *Node) addLink(remote *neighbor, endpoint mesh.MemberEndpoint) *memberLink {
