@@ -1,6 +1,8 @@
 package pop
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vasterline.dev/vasterline/internal/link"
@@ -17,6 +19,11 @@ var (
 	portDownMetric  = describeMetric("port_down", "1 if nothing that the PoP sends on the port arrives.", "provider")
 	demotedMetric   = describeMetric("demoted_packets_total", "Packets sent as bulk because they exceeded their site's rate or their share of a route.")
 	sitesMetric     = describeMetric("connected_sites", "Sites with a working session.")
+
+	membersMetric    = describeMetric("members", "Members of this PoP, this one included.", "state")
+	weightMetric     = describeMetric("member_weight", "Share of the PoP's traffic that this member asks for, relative to the others.")
+	designatedMetric = describeMetric("member_designated", "1 if this member probes the PoP's idle paths.")
+	leaseMetric      = describeMetric("leased_fraction", "Part of the PoP's capacity that this member, and those whose loads it knows, may use.")
 )
 
 func describeMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -26,7 +33,9 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 // Describe implements prometheus.Collector.
 func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
 	n.mesh.Describe(descriptions)
-	for _, description := range []*prometheus.Desc{packetsMetric, bytesMetric, pathsMetric, portBytesMetric, portDownMetric, demotedMetric, sitesMetric} {
+	for _, description := range []*prometheus.Desc{
+		packetsMetric, bytesMetric, pathsMetric, portBytesMetric, portDownMetric, demotedMetric, sitesMetric, membersMetric, weightMetric, designatedMetric, leaseMetric,
+	} {
 		descriptions <- description
 	}
 }
@@ -34,6 +43,7 @@ func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector. No label grows with the number of PoPs or sites.
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	n.mesh.Collect(metrics)
+	n.collectMemberMetrics(metrics)
 	for counted, name := range stageNames {
 		packets, bytes := n.sumCounters(stage(counted))
 		metrics <- prometheus.MustNewConstMetric(packetsMetric, prometheus.CounterValue, float64(packets), name)
@@ -67,6 +77,18 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			metrics <- prometheus.MustNewConstMetric(pathsMetric, prometheus.GaugeValue, count, name, link.Quality(quality).String())
 		}
 	}
+}
+
+func (n *Node) collectMemberMetrics(metrics chan<- prometheus.Metric) {
+	view, isDesignated := n.siblings.members.GetView(), 0.0
+	if view.Designated == n.self.Index {
+		isDesignated = 1
+	}
+	metrics <- prometheus.MustNewConstMetric(membersMetric, prometheus.GaugeValue, float64(view.Working.Len()), "reachable")
+	metrics <- prometheus.MustNewConstMetric(membersMetric, prometheus.GaugeValue, float64((view.Joined &^ view.Working).Len()), "unreachable")
+	metrics <- prometheus.MustNewConstMetric(weightMetric, prometheus.GaugeValue, float64(n.getMemberStatus(false).Weight))
+	metrics <- prometheus.MustNewConstMetric(designatedMetric, prometheus.GaugeValue, isDesignated)
+	metrics <- prometheus.MustNewConstMetric(leaseMetric, prometheus.GaugeValue, math.Float64frombits(n.self.leasedFraction.Load()))
 }
 
 type byteCounts struct{ sent, received uint64 }
