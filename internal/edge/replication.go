@@ -5,30 +5,39 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// sendCopies sends packet to the active PoP, and a copy to the standby one if the flow is hedged or diverted.
+// sendCopies sends packet to the active PoP. While that is unresponsive or asks for it, an expedited
+// packet is hedged with a second copy to the standby PoP, and any other packet goes there instead.
 func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
-	standbyTreatment := treatment
-	if treatment&wire.TreatmentExpedited != 0 && active.getPeer().Selection().IsUnresponsive() {
-		standbyTreatment |= wire.TreatmentHedged
+	var standby *popLink
+	if treatment&wire.StandbyTreatments != 0 || active.getPeer().Selection().IsUnresponsive() {
+		standby = s.node.findWorkingStandby(active)
 	}
-	if standbyTreatment&wire.StandbyTreatments == 0 {
-		if second := s.node.secondMember.Load(); second != nil && treatment&wire.TreatmentDuplicated != 0 {
-			s.TagPacket(&packet)
-			packet.Tag.IsDivergent = true
-			s.SendOnUplinks(&second.peers, treatment|wire.TreatmentSecondCopy, packet)
-		}
-		s.SendOnUplinks(&active.peers, treatment, packet)
-		return
-	}
-	if standby := s.node.standby.Load(); standby != nil && standby != active && standby.getPeer().Selection().State() > health.Suspect {
-		if treatment&wire.TreatmentDiverted != 0 {
-			standbyTreatment, treatment = treatment&^wire.StandbyTreatments, treatment|wire.TreatmentSecondCopy
-		} else {
-			standbyTreatment |= wire.TreatmentSecondCopy
-		}
-		s.TagPacket(&packet)
-		packet.Tag.IsDivergent = true
-		s.SendOnUplinks(&standby.peers, standbyTreatment, packet)
+	secondMember := s.node.secondMember.Load()
+	switch {
+	case standby != nil && treatment&wire.TreatmentDiverted != 0:
+		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, &packet)
+		treatment |= wire.TreatmentSecondCopy
+	case standby != nil && treatment&wire.TreatmentExpedited != 0:
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, &packet)
+		s.CountHedgedPacket()
+	case standby != nil && standby.isReady.Load():
+		active = standby
+	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0:
+		s.sendDivergentCopy(secondMember, treatment|wire.TreatmentSecondCopy, &packet)
 	}
 	s.SendOnUplinks(&active.peers, treatment, packet)
+}
+
+func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) {
+	s.TagPacket(packet)
+	packet.Tag.IsDivergent = true
+	s.SendOnUplinks(&recipient.peers, treatment, *packet)
+}
+
+// findWorkingStandby returns nil if there is none other than active.
+func (n *Node) findWorkingStandby(active *popLink) *popLink {
+	if standby := n.standby.Load(); standby != nil && standby != active && standby.getPeer().Selection().State() > health.Suspect {
+		return standby
+	}
+	return nil
 }

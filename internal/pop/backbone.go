@@ -27,7 +27,7 @@ type backboneStatus struct {
 func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.backboneMutex.Lock()
 	wasReachable := changed.isReachable
-	changed.link = failover.Neighbor{Grade: changed.getGrade(), RoundTrip: link.Never}
+	changed.link = failover.Neighbor{Grade: changed.getGrade(), RoundTrip: link.Never, IsProbeOverdue: changed.getLink().peer.Selection().IsProbeOverdue()}
 	changed.isReachable = false
 	measurements, _ := changed.getLink().peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	var pathStates pathStates
