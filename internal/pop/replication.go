@@ -51,6 +51,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		}
 		if !hedge.IsWorking() {
 			w.searchDetours(egress, packet)
+			w.sendOneWayCopies(&first, packet)
 		}
 	}
 	if !hasSecond {
@@ -141,6 +142,22 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			}
 		}
 		return
+	}
+}
+
+// sendOneWayCopies is the last resort of a packet without a working route. A link that returns no
+// acknowledgement may still deliver, so a copy goes to each PoP of the destination site behind such a link.
+func (w *worker) sendOneWayCopies(first *copyRoute, packet *classifiedPacket) {
+	for _, id := range packet.destination.PoPs {
+		egress, ok := w.evaluateEgress(packet, id)
+		if !ok || egress.aggregate == nil || egress.site.Fault == health.ReportedDown {
+			continue
+		}
+		direct := wire.NewSegmentList(w.node.id, id)
+		if egress.aggregate.egress.getGrade().Fault == health.TimedOut && direct != first.Segments.RemoveProviders() {
+			w.tagCopies(packet, first.egress, egress)
+			w.sendCopy(egress, direct, 1, packet)
+		}
 	}
 }
 

@@ -40,6 +40,8 @@ traffic: [{name: calls, class: voice, pairs: all_pops, packets_per_second: 2}, {
 
 // iad is the other PoP of the sites at sjc and gru, and sjc that of the site at iad.
 func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
+	const headlessEvent = `
+- {at: 0.9s, action: partition, pops: all}`
 	const lastPoPEvents = `
 - {at: 1s, action: kill, pop: lhr}
 - {at: 1s, action: kill, pop: sjc}
@@ -47,6 +49,12 @@ func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
 	for _, test := range []struct{ name, duration, events string }{
 		{"last PoP only sends", "9s", lastPoPEvents + "to: iad, one_way: true}"},
 		{"last PoP only receives", "9s", lastPoPEvents + "from: iad, one_way: true}"},
+		{"last PoP only sends, without a controller", "9s", headlessEvent + lastPoPEvents + "to: iad, one_way: true}"},
+		{"last PoP only receives, without a controller", "9s", headlessEvent + lastPoPEvents + "from: iad, one_way: true}"},
+		{"last PoP only sends, to a failed access link", "11s", `
+- {at: 1s, action: kill, pop: sjc}
+- {at: 1.5s, action: set_paths, down: true, to: iad, one_way: true}
+- {at: 5s, action: set_access, pop: lhr, down: true}`},
 		{"last PoP is cut off", "9s", lastPoPEvents + "from: iad}"},
 		{"standby restarts while the primary is cut off", "9s", `
 - {at: 1s, action: set_paths, from: sjc, down: true}
