@@ -7,16 +7,6 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// cacheEntryCount takes 1 MiB.
-const cacheEntryCount = 1 << 14
-
-// Cache is one worker's direct-mapped cache of Forward decisions. With hundreds of tenants,
-// Table.Classify mostly waits for memory, and a hit reads a single cache line
-// (journal/policy-lookup.md). The zero value is ready.
-type Cache struct {
-	entries *[cacheEntryCount]cacheEntry
-}
-
 // decisionVersions has a number for each group of source sites that changes whenever a decision on
 // their packets may. So a revision invalidates little more than the cached decisions of its tenants.
 type decisionVersions [1024]uint64
@@ -44,8 +34,10 @@ func (b *builder) updateDecisionVersions(previous *Table) {
 	}
 }
 
-// cacheEntry takes 64 bytes. Its first fields are all that a decision depends on.
-type cacheEntry struct {
+// CachedDecision holds the last Forward decision on one flow. With hundreds of tenants, Table.Classify
+// mostly waits for memory, and a hit reads only these 64 bytes (journal/policy-lookup.md). The zero value is empty.
+type CachedDecision struct {
+	// These are all that a decision depends on.
 	sourceAddress, destinationAddress [16]byte
 	version                           uint64
 	sourceID                          wire.SiteID
@@ -58,13 +50,10 @@ type cacheEntry struct {
 	destination     *Site
 }
 
-// Classify returns table.Classify(sourceID, flow), but may omit its Rule. label is
-// flow.Label(sourceID), and flow has no IPv4-mapped address, which ippacket.Parse ensures.
-func (c *Cache) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow, label uint32) Decision {
-	if c.entries == nil {
-		c.entries = new([cacheEntryCount]cacheEntry)
-	}
-	entry, version := &c.entries[label%cacheEntryCount], *table.decisionVersions.getSlot(sourceID)
+// Classify returns table.Classify(sourceID, flow), but may omit its Rule. flow has no IPv4-mapped
+// address, which ippacket.Parse ensures.
+func (entry *CachedDecision) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow) Decision {
+	version := *table.decisionVersions.getSlot(sourceID)
 	if entry.destination != nil && entry.version == version && entry.sourceID == sourceID &&
 		entry.sourcePort == flow.SourcePort && entry.destinationPort == flow.DestinationPort &&
 		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.fragment == flow.Fragment &&
@@ -73,7 +62,7 @@ func (c *Cache) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow
 	}
 	decision := table.Classify(sourceID, flow)
 	if decision.Verdict == Forward {
-		*entry = cacheEntry{
+		*entry = CachedDecision{
 			flow.Source.As16(), flow.Destination.As16(), version, sourceID, flow.SourcePort, flow.DestinationPort,
 			flow.Protocol, flow.DSCP, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, decision.Destination,
 		}

@@ -25,7 +25,6 @@ var modelClassNames = []string{defaultClassName, "voice", "bulk"}
 type model struct {
 	// cacheChecks each compare one cached decision of an earlier revision with table.
 	cacheChecks []func(table *Table)
-	cache       Cache
 	random      *rand.Rand
 	objects     map[string]*vasterlinev1.Object
 	lastID      uint32
@@ -230,8 +229,9 @@ func (m *model) checkFlows(t *testing.T, table *Table, coverage map[string]bool)
 		require.Equal(t, expected, convertDecision(table.Classify(wire.SiteID(source.GetId()), flow)))
 		coverage[expected.verdict.String()], coverage[fmt.Sprint("word ", expected.ruleIndex/64)] = true, true
 		if sourceID := wire.SiteID(source.GetId()); expected.verdict == Forward {
+			var cache CachedDecision
 			m.cacheChecks = append(m.cacheChecks, func(table *Table) {
-				require.True(t, isCacheCorrect(&m.cache, table, sourceID, flow, flow.Label(sourceID)))
+				require.True(t, isCacheCorrect(&cache, table, sourceID, flow))
 			})
 		}
 	}

@@ -158,7 +158,7 @@ func TestCacheComparesEveryField(t *testing.T) {
 		table    *Table
 		sourceID wire.SiteID
 	}
-	var cache Cache
+	var cache CachedDecision
 	for index, mutate := range []func(*query){
 		func(*query) {},
 		func(q *query) { q.table = NewTable() },
@@ -173,14 +173,14 @@ func TestCacheComparesEveryField(t *testing.T) {
 		func(q *query) { q.Fragment = ippacket.AmbiguousFirstFragment },
 	} {
 		q := query{buildFlow(0, 1, 0), table, 1}
-		require.Equal(t, Forward, cache.Classify(q.table, q.sourceID, &q.Flow, 0).Verdict)
-		mutate(&q) // the label stays 0, as in a collision
-		require.True(t, isCacheCorrect(&cache, q.table, q.sourceID, &q.Flow, 0), "mutation %d", index)
+		require.Equal(t, Forward, cache.Classify(q.table, q.sourceID, &q.Flow).Verdict)
+		mutate(&q) // as in a collision of flow labels
+		require.True(t, isCacheCorrect(&cache, q.table, q.sourceID, &q.Flow), "mutation %d", index)
 	}
 }
 
-func isCacheCorrect(cache *Cache, table *Table, sourceID wire.SiteID, flow *ippacket.Flow, label uint32) bool {
-	expected, cached := table.Classify(sourceID, flow), cache.Classify(table, sourceID, flow, label)
+func isCacheCorrect(cache *CachedDecision, table *Table, sourceID wire.SiteID, flow *ippacket.Flow) bool {
+	expected, cached := table.Classify(sourceID, flow), cache.Classify(table, sourceID, flow)
 	cached.Rule = expected.Rule
 	return cached == expected
 }
@@ -196,9 +196,9 @@ func TestRevisionKeepsCachedDecisionsOfOtherTenants(t *testing.T) {
 
 func TestLookupsDoNotAllocate(t *testing.T) {
 	table, flow := buildTable(t, 1, 100), buildFlow(0, 1, 0)
-	var cache Cache
+	var cache CachedDecision
 	require.Zero(t, testing.AllocsPerRun(10, func() {
-		cache.Classify(table, 1, &flow, 0)
+		cache.Classify(table, 1, &flow)
 		require.True(t, table.Classify(1, &flow).Verdict == Forward && table.SiteByKey([32]byte{}) == nil)
 	}))
 }
@@ -227,9 +227,9 @@ func BenchmarkClassify(b *testing.B) {
 				}
 			})
 			b.Run(fmt.Sprintf("%d rules/%s cached", ruleCount, name), func(b *testing.B) {
-				var cache Cache
+				cache := make([]CachedDecision, 1<<16)
 				for index := 0; b.Loop(); index = (index + 1) % packetCount {
-					cache.Classify(table, sources[index], &flows[index], flows[index].Label(sources[index]))
+					cache[uint16(flows[index].Label(sources[index]))].Classify(table, sources[index], &flows[index])
 				}
 			})
 		}

@@ -32,7 +32,6 @@ func (n *neighbor) getAggregate(class wire.ClassID) *aggregate {
 	slot := &n.aggregates[class]
 	if slot.Load() == nil {
 		added := &aggregate{egress: n, class: class}
-		added.ID = uint32(n.id)<<8 | uint32(class)
 		for isUnlisted := slot.CompareAndSwap(nil, added); isUnlisted; isUnlisted = !n.firstAggregate.CompareAndSwap(added.next, added) {
 			added.next = n.firstAggregate.Load()
 		}
@@ -97,7 +96,7 @@ func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop
 	if wireBytes > wire.UnderlayMTU {
 		wireBytes += wire.DatagramOverhead + 2*wire.RecordHeaderSize
 	}
-	decision := egress.limits.AdmitPacket(w.Now(), &w.flows, qos.Packet{Tenant: packet.destination.Tenant, FlowLabel: packet.flowLabel, WireBytes: wireBytes})
+	decision := egress.limits.AdmitPacket(w.Now(), w.index, &packet.entry.pinnedFlow, qos.Packet{Tenant: packet.destination.Tenant, FlowLabel: packet.flowLabel, WireBytes: wireBytes})
 	chosen, isBulk := &egress.routes.Routes[decision.RouteIndex], packet.class.Service == wire.ServiceBulk
 	isCapped := chosen.Planned.LimitBps == chosen.Planned.PlannedBps // The controller found no more room.
 	if decision.IsExcess && (isBulk || decision.IsFlooding && isCapped) {

@@ -70,12 +70,12 @@ func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32
 	if w.node.isCatchingUp(w.Now()) {
 		return drop.CatchingUp
 	}
-	switch decision := w.decisions.Classify(w.config.policy, source, &w.flow, flowLabel); {
+	switch decision, entry := w.classifyFlow(source, flowLabel); {
 	case decision.Verdict == policy.SpoofedSource || decision.IsSourceRevoked:
 		return drop.SpoofedSource
 	case decision.Verdict == policy.Denied:
 		return drop.Denied
-	case decision.Verdict != policy.Forward || decision.Destination.ID != destination:
+	case decision.Verdict != policy.Forward || entry.destination.ID != destination:
 		return drop.WrongDestination
 	case w.node.isTenantStale(decision.Destination):
 		return drop.CatchingUp

@@ -14,8 +14,10 @@ type classifiedPacket struct {
 	wire.Packet
 	flowLabel   uint32
 	source      wire.SiteID
-	destination *policy.Site
+	destination destinationSite
 	class       *policy.Class
+	// entry is valid until the worker classifies another packet.
+	entry *flowEntry
 	// copyNumber is 1 if the edge has sent the first copy to another machine.
 	copyNumber uint8
 	// avoidedPoP is the PoP that got the first copy of a hedged packet, or 0.
@@ -73,7 +75,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	if received&wire.TreatmentSecondCopy != 0 {
 		w.markSecondCopy(source, packet, received)
 	}
-	egress, ok := w.selectEgress(packet)
+	egress, ok := w.selectFlowEgress(packet)
 	w.correctTreatment(source, packet, received, treatment|w.selectStandbyTreatment(source, egress, packet.class))
 	if !ok {
 		return drop.NotReady
@@ -93,12 +95,12 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 		return classifiedPacket{}, drop.MalformedPacket
 	}
 	label := w.flow.Label(source.id)
-	switch decision := w.decisions.Classify(w.config.policy, source.id, &w.flow, label); decision.Verdict {
+	switch decision, entry := w.classifyFlow(source.id, label); decision.Verdict {
 	case policy.Forward:
 		if w.node.isTenantStale(decision.Destination) {
 			return classifiedPacket{}, drop.CatchingUp
 		}
-		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, source: source.id, destination: decision.Destination, class: decision.Class}, drop.None
+		return classifiedPacket{Packet: wire.Packet{Data: data}, flowLabel: label, source: source.id, destination: entry.destination, class: decision.Class, entry: entry}, drop.None
 	case policy.NoRoute:
 		w.sendICMPError(source, data, ippacket.NoRoute())
 		return classifiedPacket{}, drop.NoRoute

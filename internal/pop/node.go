@@ -119,8 +119,7 @@ func New(options Options) (*Node, error) {
 	})
 	node.routers = wireguard.NewServer(routerHost{node}, options.WireGuardKey, &node.mesh.Drops)
 	for range conns {
-		added := &worker{node: node, tasks: make(chan func(), taskQueueSize)}
-		added.flows.Index = len(node.workers)
+		added := &worker{node: node, index: len(node.workers), tasks: make(chan func(), taskQueueSize)}
 		added.Worker = node.mesh.AddWorker(added)
 		node.workers = append(node.workers, added)
 	}

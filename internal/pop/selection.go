@@ -24,6 +24,8 @@ type egressChoice struct {
 	// site grades the egress's link to the destination site, and rank the whole way there.
 	site failover.Grade
 	rank health.Reason
+	// connectedAt is the start of the session with the egress that site refers to.
+	connectedAt time.Duration
 }
 
 func (e egressChoice) isWorking() bool {
@@ -35,13 +37,13 @@ func (e egressChoice) isWorking() bool {
 func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	const maxScore = 2*int(health.NoFault) + 1
 	bestScore := -1
-	for _, id := range w.findSiteMove(packet.destination).candidates {
+	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
 		candidate, ok := w.evaluateEgress(packet, id)
 		if !ok {
 			continue
 		}
 		score := 2*int(candidate.rank) + 1
-		if entry := w.config.findPoP(id); entry == nil || entry.endpoint.GetDrained() {
+		if w.config.isPoPDrained(id) {
 			// A drain must not wait for the other PoP's hold-down.
 			score = 2 * int(min(candidate.rank, health.HeldDown))
 		}
@@ -53,6 +55,11 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 		}
 	}
 	return best, bestScore >= 0
+}
+
+func (s *snapshot) isPoPDrained(id wire.PoPID) bool {
+	entry := s.findPoP(id)
+	return entry == nil || entry.endpoint.GetDrained()
 }
 
 // findSiteMove returns a move that changes nothing unless site has just been assigned other PoPs.
@@ -71,28 +78,41 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 		choice.rank = choice.site.Rank(packet.class.Service)
 		return choice, true
 	}
-	egress := w.config.findNeighbor(id)
-	if choice = w.selectRoutes(egress, packet.class); choice.routes == nil {
-		return choice, false
-	}
-	recipient := packet.selectEgressLink(egress, packet.copyNumber)
-	if recipient.peer.CurrentSession() == nil {
+	choice, recipient := w.selectRecipient(packet, w.config.findNeighbor(id))
+	if recipient == nil {
 		return choice, false
 	}
 	var doubtedAt time.Duration
-	if move := w.findSiteMove(packet.destination); !slices.Contains(move.previous, id) {
+	if move := w.findSiteMove(packet.destination.Site); !slices.Contains(move.previous, id) {
 		doubtedAt = move.startedAt
 	}
-	if connectedAt := max(recipient.peer.ConnectedAt(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
+	if connectedAt := max(choice.connectedAt, w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
-	choice.site = w.node.tracker.GradeSite(w.Now(), id, packet.destination.ID, doubtedAt)
-	// A route without replies may still work one way, unless the controller knows none either.
-	if recipient.catchUp.isActive(w.Now()) || choice.routes.Rank <= health.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, id) {
-		choice.site.Fault = health.ReportedDown
-	}
-	choice.rank = min(choice.routes.Rank, choice.site.Rank(packet.class.Service))
+	w.rankEgress(&choice, recipient, w.node.tracker.GradeSite(w.Now(), id, packet.destination.ID, doubtedAt), packet.class)
 	return choice, true
+}
+
+// selectRecipient returns the routes to egress, and its member that packet is sealed for. That is nil
+// without routes or a session.
+func (w *worker) selectRecipient(packet *classifiedPacket, egress *neighbor) (choice egressChoice, recipient *memberLink) {
+	if choice = w.selectRoutes(egress, packet.class); choice.routes == nil {
+		return choice, nil
+	}
+	if recipient = packet.selectEgressLink(egress, packet.copyNumber); recipient.peer.CurrentSession() == nil {
+		return choice, nil
+	}
+	choice.connectedAt = recipient.peer.ConnectedAt()
+	return choice, recipient
+}
+
+// rankEgress completes the result of selectRecipient with the grade of the link to the site.
+func (w *worker) rankEgress(choice *egressChoice, recipient *memberLink, site failover.Grade, class *policy.Class) {
+	// A route without replies may still work one way, unless the controller knows none either.
+	if recipient.catchUp.isActive(w.Now()) || choice.routes.Rank <= health.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, recipient.pop.id) {
+		site.Fault = health.ReportedDown
+	}
+	choice.site, choice.rank = site, min(choice.routes.Rank, site.Rank(class.Service))
 }
 
 // selectRoutes returns the zero value if egress is nil or the PoP has no routes.

@@ -15,13 +15,20 @@ const siteBurst = 100 * time.Millisecond
 // siteRates holds a bucket for each class that has a rate at one site. The map is immutable.
 type siteRates map[wire.ClassID]*qos.Bucket
 
+// noSiteRates is shared by most sites, so that it stays in the CPU's cache.
+var noSiteRates siteRates
+
 func (s *attachedSite) configureRates(site *policy.Site) {
 	rates := siteRates{}
 	for class, rateMbps := range site.ClassRatesMbps {
 		rates[class] = &qos.Bucket{}
 		rates[class].SetRate(rateMbps * 1e6)
 	}
-	s.rates.Store(&rates)
+	if len(rates) == 0 {
+		s.rates.Store(&noSiteRates)
+	} else {
+		s.rates.Store(&rates)
+	}
 }
 
 // applySiteRate moves a packet beyond its site's rate to the bulk class. It returns false if the

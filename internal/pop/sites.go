@@ -17,6 +17,8 @@ import (
 // attachedSite is a site whose edge or WireGuard router has opened a session with this PoP.
 type attachedSite struct {
 	id wire.SiteID
+	// next chains the sites of one bucket of the siteTable.
+	next atomic.Pointer[attachedSite]
 	// A site has either edges, which only edges.go accesses, or a tunnel.
 	edges        [wire.MaxEdges]mesh.UplinkSet
 	tunnel       routerTunnel
@@ -53,27 +55,19 @@ func (s *attachedSite) getPublicKey() session.PublicKey {
 	return s.getPeer().PublicKey()
 }
 
-// siteTable finds an attached site without a lock. Each bucket is copied on write, under
-// Node.configMutex, so thousands of sites can attach at once in linear time.
+// siteTable finds an attached site without a lock. Writers hold Node.configMutex.
 type siteTable struct {
-	buckets [4096]atomic.Pointer[[]*attachedSite]
+	buckets [4096]atomic.Pointer[attachedSite]
 	// delivered lasts until a site is deleted, so that an edge that replaces another gets no packet again.
 	delivered map[wire.SiteID]*redundancy.Eliminator
 }
 
-func (t *siteTable) getBucket(id wire.SiteID) *atomic.Pointer[[]*attachedSite] {
+func (t *siteTable) getBucket(id wire.SiteID) *atomic.Pointer[attachedSite] {
 	return &t.buckets[id%wire.SiteID(len(t.buckets))]
 }
 
-func (t *siteTable) listBucket(id wire.SiteID) []*attachedSite {
-	if sites := t.getBucket(id).Load(); sites != nil {
-		return *sites
-	}
-	return nil
-}
-
 func (t *siteTable) find(id wire.SiteID) *attachedSite {
-	for _, site := range t.listBucket(id) {
+	for site := t.getBucket(id).Load(); site != nil; site = site.next.Load() {
 		if site.id == id {
 			return site
 		}
@@ -87,17 +81,21 @@ func (t *siteTable) add(site *attachedSite) {
 	}
 	site.delivered = cmp.Or(t.delivered[site.id], &redundancy.Eliminator{})
 	t.delivered[site.id] = site.delivered
-	t.getBucket(site.id).Store(new(append(slices.Clone(t.listBucket(site.id)), site)))
+	site.next.Store(t.getBucket(site.id).Load())
+	t.getBucket(site.id).Store(site)
 }
 
 func (t *siteTable) remove(site *attachedSite) {
-	remaining := slices.DeleteFunc(slices.Clone(t.listBucket(site.id)), func(other *attachedSite) bool { return other == site })
-	t.getBucket(site.id).Store(&remaining)
+	for pointer := t.getBucket(site.id); pointer.Load() != nil; pointer = &pointer.Load().next {
+		if pointer.CompareAndSwap(site, site.next.Load()) {
+			return
+		}
+	}
 }
 
 func (t *siteTable) all(yield func(*attachedSite) bool) {
 	for index := range t.buckets {
-		for _, site := range t.listBucket(wire.SiteID(index)) {
+		for site := t.buckets[index].Load(); site != nil; site = site.next.Load() {
 			if !yield(site) {
 				return
 			}

@@ -90,7 +90,7 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 		t.setOutcome(vasterlinev1.TraceResponse_DENIED, "policy %s denies the flow", t.Rule.GetPolicy())
 	case policy.Forward:
 		t.Class = decision.Class.Name
-		w.planTraceRoutes(t, &classifiedPacket{flowLabel: flow.Label(source.ID), destination: decision.Destination, class: decision.Class})
+		w.planTraceRoutes(t, &classifiedPacket{flowLabel: flow.Label(source.ID), destination: newDestinationSite(decision.Destination), class: decision.Class})
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
-	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/scheduler"
@@ -49,14 +48,14 @@ func (c *trafficCounter) publish() {
 // worker is the PoP's mesh.BackboneHandler for one goroutine.
 type worker struct {
 	*mesh.Worker
-	node *Node
+	node  *Node
+	index int
 	// config is the snapshot that the current record is processed with.
-	config    *snapshot
-	counters  [stageCount]trafficCounter
-	notices   scheduler.Notices
-	decisions policy.Cache
+	config   *snapshot
+	counters [stageCount]trafficCounter
+	notices  scheduler.Notices
 
-	flows          qos.Worker
+	flows          flowTable
 	delayed        qos.DelayQueue[delayedPacket]
 	demotedCounter trafficCounter
 	// loadRecords is of the datagrams being received.

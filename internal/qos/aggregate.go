@@ -35,9 +35,6 @@ const (
 
 // Aggregate is the traffic of one class to one egress PoP. It is safe for concurrent use.
 type Aggregate struct {
-	// ID spreads the flows of different aggregates over a Worker's cache.
-	ID uint32
-
 	mutex       sync.Mutex
 	routes      *Routes
 	flowsByKey  map[flowKey]*flow
@@ -162,17 +159,17 @@ type Decision struct {
 }
 
 // AdmitPacket counts packet as demand and decides on its route. It allocates only for a new flow.
-func (r *Routes) AdmitPacket(now time.Duration, worker *Worker, packet Packet) Decision {
+// workerIndex is below wire.MaxWorkers, and identifies the calling goroutine.
+func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *FlowReference, packet Packet) Decision {
 	key := flowKey{tenant: packet.Tenant, label: packet.FlowLabel}
-	slot := worker.getSlot(r.aggregate, key)
-	f, index := *slot, -1
+	f, index := reference.flow, -1
 	if f != nil && (f.flowKey == key || f.flowKey == key.getSharedKey()) && f.aggregate.Load() == r.aggregate {
 		index = r.findIndex(f.route.Load())
 	}
 	if index < 0 {
 		f = r.aggregate.pinFlow(now, key, packet.WireBytes)
 		// The flow's route is missing from r only if another worker has just replaced r.
-		*slot, index = f, max(r.findIndex(f.route.Load()), 0)
+		reference.flow, index = f, max(r.findIndex(f.route.Load()), 0)
 	}
 	f.counter.Add(packetUnit + uint64(packet.WireBytes))
 	if f.lastPacketAt.Load() != int64(now) {
@@ -190,7 +187,7 @@ func (r *Routes) AdmitPacket(now time.Duration, worker *Worker, packet Packet) D
 	if backlog > fairBacklog && !isWithinShare {
 		return Decision{RouteIndex: index, IsExcess: true, IsFlooding: isFlooding}
 	}
-	creditBytes := &state.workers[worker.Index].creditBytes
+	creditBytes := &state.workers[workerIndex].creditBytes
 	if *creditBytes -= int32(packet.WireBytes); *creditBytes < 0 {
 		prepaidBytes := state.prepaidBytes.Load()
 		state.bucket.AddBytes(now, int(prepaidBytes-*creditBytes), 2*maxBacklog)

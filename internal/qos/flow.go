@@ -93,20 +93,6 @@ func (f *flow) measureRate(now time.Duration) {
 	f.isMeasured, f.measuredCounter, f.measuredAt, f.interval = true, counter, lastPacketAt, elapsed
 }
 
-// Worker caches flows for one goroutine, so that a packet of a known flow takes no lock.
-type Worker struct {
-	// Index is below wire.MaxWorkers, and unique in the node.
-	Index int
-	flows *[1 << cacheIndexBits]*flow
-}
-
-const cacheIndexBits = 16
-
-func (w *Worker) getSlot(a *Aggregate, key flowKey) **flow {
-	if w.flows == nil {
-		w.flows = new([1 << cacheIndexBits]*flow)
-	}
-	const goldenRatio = 0x9e3779b97f4a7c15
-	hash := (uint64(a.ID)<<40 ^ uint64(key.tenant)<<20 ^ uint64(key.label)) * goldenRatio
-	return &w.flows[hash>>(64-cacheIndexBits)]
-}
+// FlowReference lets the packets of a known flow pass without a lock or a search. One goroutine keeps it
+// between calls of AdmitPacket. It may be zero, outdated, or that of another flow.
+type FlowReference struct{ flow *flow }

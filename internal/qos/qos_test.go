@@ -24,7 +24,7 @@ type sender struct {
 
 type fixture struct {
 	aggregate Aggregate
-	worker    Worker
+	reference FlowReference
 	routes    *Routes
 	random    *rand.Rand
 	now       time.Duration
@@ -65,7 +65,7 @@ func (f *fixture) sendFor(duration time.Duration) (ratesMbps [4]float64) {
 		}
 		for _, s := range f.senders {
 			for ; s.nextAt <= f.now; s.nextAt += s.interval {
-				decision := f.routes.AdmitPacket(f.now, &f.worker, s.Packet)
+				decision := f.routes.AdmitPacket(f.now, 0, &f.reference, s.Packet)
 				if index := int(f.routes.planned[decision.RouteIndex].Segments.Egress() - 1); index != s.routeIndex {
 					s.routeIndex = index
 					s.moveCount++
@@ -147,7 +147,7 @@ func TestNoFlowStarvesAtTenTimesTheLimit(t *testing.T) {
 		f := newFixture()
 		f.setLimits(true, 4)
 		for label := range idleFlowCount {
-			f.routes.AdmitPacket(f.now, &f.worker, Packet{1, 1<<30 + label, 1})
+			f.routes.AdmitPacket(f.now, 0, &f.reference, Packet{1, 1<<30 + label, 1})
 		}
 		require.LessOrEqual(t, len(f.aggregate.flows), maxFlowsPerTenant+sharedFlowCount)
 		// Each odd flow sends directly after a flow whose label has the same low bits.
@@ -222,7 +222,7 @@ func TestKnownFlowAllocatesNothing(t *testing.T) {
 	f.setLimits(true, 10, 10)
 	var queue DelayQueue[int]
 	assert.Zero(t, testing.AllocsPerRun(100, func() {
-		f.routes.AdmitPacket(f.now, &f.worker, Packet{1, 1, packetBytes})
+		f.routes.AdmitPacket(f.now, 0, &f.reference, Packet{1, 1, packetBytes})
 		queue.Push(f.now, f.now)
 		queue.Pop(f.now)
 	}))
@@ -235,12 +235,13 @@ func BenchmarkAdmitPacket(b *testing.B) {
 	var workerCount atomic.Int32
 	start := time.Now()
 	b.RunParallel(func(iterations *testing.PB) {
-		worker, now := Worker{Index: int(workerCount.Add(1)) % wire.MaxWorkers}, f.now
+		workerIndex, now := int(workerCount.Add(1))%wire.MaxWorkers, f.now
+		var references [1000]FlowReference
 		for count := uint32(0); iterations.Next(); count++ {
 			if count%64 == 0 {
 				now = f.now + time.Since(start)
 			}
-			f.routes.AdmitPacket(now, &worker, Packet{wire.TenantID(worker.Index), count % 1000, 20})
+			f.routes.AdmitPacket(now, workerIndex, &references[count%1000], Packet{wire.TenantID(workerIndex), count % 1000, 20})
 		}
 	})
 }

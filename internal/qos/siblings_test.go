@@ -22,7 +22,7 @@ func runMembers(routeCount int, withheldFraction float64, flows ...memberFlow) [
 		planned = append(planned, route.Route{Segments: wire.NewSegmentList(1, wire.PoPID(3+index), 2), LimitBps: 10e6})
 	}
 	var members [2]Aggregate
-	var workers [2]Worker
+	references := make([]FlowReference, len(flows))
 	admittedMbps := make([]float64, len(flows))
 	for millisecond := range 5000 {
 		now := time.Hour + time.Duration(millisecond)*time.Millisecond
@@ -33,7 +33,7 @@ func runMembers(routeCount int, withheldFraction float64, flows ...memberFlow) [
 		}
 		for index, f := range flows {
 			packet := Packet{Tenant: f.tenant, FlowLabel: uint32(index), WireBytes: 1500}
-			if !members[f.member].SetRoutes(planned, true).AdmitPacket(now, &workers[f.member], packet).IsExcess && millisecond >= 4000 {
+			if !members[f.member].SetRoutes(planned, true).AdmitPacket(now, 0, &references[index], packet).IsExcess && millisecond >= 4000 {
 				admittedMbps[index] += 8e-6 * float64(packet.WireBytes)
 			}
 		}
