@@ -51,14 +51,22 @@ type flow struct {
 }
 
 // drawFlows makes the tested PoP the ingress, the transit and the egress of a third of the flows each.
-func drawFlows(random *rand.Rand) (flows []flow) {
+func drawFlows(random *rand.Rand, skew skew) (flows []flow) {
 	for drawCount := 0; len(flows) < flowCount; drawCount++ {
 		const firstRemoteIndex = localSiteCount/tenantCount + 1
 		local := wire.SiteID(1 + random.IntN(localSiteCount))
+		if skew.needsPeer() && skew.peerIndex >= neighborCount {
+			local = skewedSite
+		}
 		order := random.Perm(sitesPerTenant - firstRemoteIndex)
 		sites := [3]wire.SiteID{local, getTenantSite(getTenant(local), firstRemoteIndex+order[0]), getTenantSite(getTenant(local), firstRemoteIndex+order[1])}
 		source, destination := sites[drawCount%3], sites[(drawCount+1)%3]
+		weight := 1.0 / flowCount // All calls have one rate.
+		if len(flows) >= voiceFlowCount {
+			weight = 1 / float64(len(flows)-voiceFlowCount+1)
+		}
 		switch index := len(flows); {
+		case !skew.acceptFlow(source, destination, weight):
 		case index < voiceFlowCount:
 			flows = append(flows, drawFlow(random, index, voiceClass, source, destination), drawFlow(random, index+1, voiceClass, destination, source))
 		case index%4 == 1:

@@ -49,7 +49,7 @@ func newGenerator(ctx context.Context, settings *settings) (*generator, error) {
 	for rank := range flowCount - voiceFlowCount {
 		totalWeight += 1 / float64(rank+1)
 	}
-	for index, drawn := range drawFlows(random) {
+	for index, drawn := range drawFlows(random, settings.skew) {
 		g.sinkIndexes[index] = uint16(drawn.sinkIndex)
 		if owner := g.peers[drawn.senderIndex].shard; drawn.isVoice() {
 			owner.voiceFlows = append(owner.voiceFlows, drawn)

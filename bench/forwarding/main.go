@@ -27,6 +27,7 @@ type settings struct {
 	duration, wakeInterval             time.Duration
 	rates                              []float64
 	disableOffload, comparesUpdates    bool
+	skew                               skew
 	seed                               uint64
 }
 
@@ -48,6 +49,7 @@ func main() {
 	flags.BoolVar(&settings.comparesUpdates, "updates", false, "repeat each of --rates with 20 revisions and 20 epochs a second")
 	flags.BoolVar(&settings.disableOffload, "disable-offload", false, "turn GSO and GRO off")
 	flags.IntVar(&settings.burstLength, "burst", 1, "packets that a flow other than voice sends back to back")
+	flags.Var(&settings.skew, "skew", "let one peer send or receive half of all packets")
 	flags.Uint64Var(&settings.seed, "seed", 1, "seed of the flows")
 	command.AddCommand(&cobra.Command{
 		Use: testedCommand, Hidden: true,
