@@ -87,7 +87,7 @@ func TestRevocationEndsTraffic(t *testing.T) {
 	requireRevocation("pop east")
 	c.rejoinNode(c.backbone, "pop", "pop", "east")
 	// red-2 has no other PoP from which to learn the new key.
-	c.rejoinNode(server, "edge", "site", "red-2")
+	c.rejoinNode(server, "edge", "site --replace", "red-2")
 	stream.waitForReply()
 }
 
