@@ -1,7 +1,11 @@
 package mesh
 
 import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/scheduler"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // AdmitControl reports whether the node's scheduler lets one datagram without a customer packet leave
@@ -13,4 +17,14 @@ func (w *Worker) AdmitControl(recipient *Peer, priority scheduler.Priority) bool
 // countReply is for the one datagram that answers a larger one outside a session.
 func (n *Node) countReply() {
 	n.Monitor.Scheduler.Admit(0, nil, scheduler.Request{Priority: scheduler.Periodic, DatagramCount: 1})
+}
+
+// recordQueueingDelay takes the first datagram of a batch. Only expedited ones must not wait.
+func (w *Worker) recordQueueingDelay(first wire.Header, age time.Duration) {
+	if first.IsDeferrable {
+		age -= link.SlowTick
+	}
+	if first.Lane.IsExpedited() {
+		w.node.Monitor.Scheduler.RecordDelay(w.now, age)
+	}
 }

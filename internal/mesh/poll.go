@@ -125,7 +125,7 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 }
 
 func (w *Worker) writeProbe(carrier *train, probe link.Probe, acks *ackSet) {
-	carrier.probeRequest = probe.Request
+	carrier.probeRequest, carrier.isDeferrable = probe.Request, probe.IsDeferrable && !probe.IsPadded
 	for provider := range probe.Acks.All() {
 		acks[provider].Encode(carrier.appendRecord(wire.RecordAck, wire.AckSize))
 	}

@@ -116,9 +116,10 @@ func (w *Worker) finishTrain(finished *train) (_ finishedTrain, ok bool) {
 	}
 	w.startTimer(peer, pollAt)
 	return finished.finish(keys, address, wire.Header{
-		AckRequest: max(hop.getAckRequest(), finished.probeRequest),
-		Provider:   hop.Provider,
-		Lane:       w.Lane(hop.IsExpedited),
-		SendTime:   wire.NewTimestamp(w.now),
+		AckRequest:   max(hop.getAckRequest(), finished.probeRequest),
+		IsDeferrable: finished.isDeferrable,
+		Provider:     hop.Provider,
+		Lane:         w.Lane(hop.IsExpedited),
+		SendTime:     wire.NewTimestamp(w.now),
 	}), true
 }

@@ -30,6 +30,7 @@ type train struct {
 	datagramCount int
 	recordCount   int
 	probeRequest  wire.AckRequest
+	isDeferrable  bool
 	// lastRecord is that of the last beginRecord. unsealed lists those with a payload in plaintext.
 	lastRecord recordLocation
 	unsealed   []recordLocation

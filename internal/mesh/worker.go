@@ -124,8 +124,8 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 			backlog = max(backlog, messages[index].Age)
 		}
 	}
-	if len(decoded.datagrams) > 0 && decoded.datagrams[0].header.Lane.IsExpedited() {
-		w.node.Monitor.Scheduler.RecordDelay(w.now, messages[0].Age)
+	if len(decoded.datagrams) > 0 {
+		w.recordQueueingDelay(decoded.datagrams[0].header, messages[0].Age)
 	}
 	// A worker that is late for its timers may have stalled between the reads of two sockets.
 	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
@@ -139,6 +139,9 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 	w.sendTrains(w.trains.countDueTrains(w.now - hold))
 	w.pollDuePeers()
 	wakeAt := min(w.handler.FinishBatch(), w.now+maxSleep)
+	if w.backbone != nil { // Deferrable probes do not wake it.
+		wakeAt = min(wakeAt, link.RoundUpToSlowTick(w.now))
+	}
 	w.sendTrains(w.trains.countDueTrains(w.now - hold))
 	wakeAt = w.timers.planWake(wakeAt)
 	if len(w.trains.others) > 0 {

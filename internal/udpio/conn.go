@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"vasterline.dev/vasterline/internal/udpio/mmsg"
 )
 
@@ -32,10 +34,13 @@ var writerPool = sync.Pool{New: func() any { return new(mmsg.Writer) }}
 type socketConn struct {
 	group       *socketGroup
 	workerIndex int
-	// sockets has the expedited socket of each address, if any, and then the other one of each.
+	// sockets has the deferrable socket of each address, if any, then the expedited ones, and then the others.
 	sockets []*mmsg.Socket
-	poller  *mmsg.Poller
-	mailbox mailbox
+	// deferrable holds the sockets that poller does not watch.
+	deferrable   []unix.PollFd
+	readyIndexes []int
+	poller       *mmsg.Poller
+	mailbox      mailbox
 	// idleWriter outlives garbage collections, which empty writerPool.
 	idleWriter atomic.Pointer[mmsg.Writer]
 
@@ -88,7 +93,7 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	if c.needsBuffers && c.bufferCount < maxBufferCount {
 		c.allocateBuffers(2 * c.bufferCount)
 	}
-	if c.hasPending {
+	if c.hasPending || c.hasBacklog {
 		timeout = 0
 	}
 	var delay time.Duration
@@ -97,7 +102,7 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 		c.poller.Sleep(delay)
 		timeout -= delay
 	}
-	readyIndexes, err := c.poller.Wait(timeout)
+	readyIndexes, err := c.waitForSockets(timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -146,6 +146,26 @@ func TestRetainedBatchSurvivesNextReceive(t *testing.T) {
 	}
 }
 
+func TestDeferrableDatagramEndsNoWaitAndKeepsItsOrder(t *testing.T) {
+	const timeout = 30 * time.Millisecond
+	receiver := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)[0]
+	sender, remote := openConns(t, Options{}, loopbackIPv4)[0], receiver.LocalAddresses()[1]
+	probe := buildDatagram(wire.Header{Lane: wire.NewLane(0, true), IsDeferrable: true}, 100)
+	sendDatagram(t, sender, remote, probe)
+	start := time.Now()
+	messages, err := receiver.Receive(timeout)
+	require.NoError(t, err)
+	require.Len(t, messages, 1)
+	require.GreaterOrEqual(t, time.Since(start), timeout)
+
+	sendDatagram(t, sender, remote, probe)
+	sendDatagram(t, sender, remote, buildDatagram(wire.Header{Lane: wire.NewLane(0, true)}, 100))
+	messages, err = receiver.Receive(testTimeout)
+	require.NoError(t, err)
+	require.Len(t, messages, 2)
+	require.Equal(t, probe, messages[0].Data)
+}
+
 func TestExpeditedDatagramPassesOverflowingSocket(t *testing.T) {
 	const floodCount = 200
 	receiver := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4)[0]
@@ -181,7 +201,7 @@ func TestExpeditedBacklogLeavesOneBufferToOrdinaryMessages(t *testing.T) {
 	}
 	_, err := receiver.Receive(testTimeout)
 	require.NoError(t, err)
-	for _, queue := range receiver.(*socketConn).queues[2:] {
+	for _, queue := range receiver.(*socketConn).queues[4:] {
 		require.Len(t, queue.pending, 1)
 	}
 }

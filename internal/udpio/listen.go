@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"vasterline.dev/vasterline/internal/udpio/mmsg"
 )
 
@@ -48,9 +50,9 @@ func (g *socketGroup) openSockets() (err error) {
 	}
 	for _, conn := range g.conns {
 		for index := range conn.sockets {
-			conn.queues = append(conn.queues, queueState{isExpedited: g.options.SeparateExpedited && index < len(g.addresses)})
+			conn.queues = append(conn.queues, queueState{isExpedited: g.options.SeparateExpedited && index/len(g.addresses) == 1})
 		}
-		if conn.poller, err = mmsg.NewPoller(conn.sockets); err != nil {
+		if conn.poller, err = mmsg.NewPoller(conn.sockets[len(conn.deferrable):]); err != nil {
 			return err
 		}
 	}
@@ -81,7 +83,9 @@ func (g *socketGroup) bindAddress(addressIndex int) error {
 	for index, conn := range g.conns {
 		conn.sockets = append(conn.sockets, sockets[index])
 		if g.options.SeparateExpedited {
-			conn.sockets = slices.Insert(conn.sockets, len(g.addresses), sockets[len(g.conns)+index])
+			conn.sockets = slices.Insert(conn.sockets, 2*len(g.addresses), sockets[len(g.conns)+index])
+			conn.sockets = slices.Insert(conn.sockets, len(g.addresses), sockets[2*len(g.conns)+index])
+			conn.deferrable = append(conn.deferrable, unix.PollFd{Fd: int32(conn.sockets[len(g.addresses)].FD()), Events: unix.POLLIN})
 		}
 	}
 	g.addresses, g.sourceCaches = append(g.addresses, sockets[0].LocalAddress()), append(g.sourceCaches, cache)
@@ -91,7 +95,7 @@ func (g *socketGroup) bindAddress(addressIndex int) error {
 func (g *socketGroup) openAddress(options mmsg.Options) ([]*mmsg.Socket, error) {
 	workerCount, socketCount := len(g.conns), len(g.conns)
 	if g.options.SeparateExpedited {
-		socketCount *= 2
+		socketCount *= 3
 	}
 	if g.options.AllowsMissing && socketCount == 1 {
 		socket, err := mmsg.OpenOrDefer(options)

@@ -18,7 +18,7 @@ func SelectWorker(datagram []byte, workerCount int) int {
 }
 
 // buildSteeringProgram returns SelectWorker as a classic BPF program. With separateExpedited, it
-// adds workerCount for an expedited lane.
+// adds workerCount for an expedited lane, and twice that for a deferrable datagram.
 func buildSteeringProgram(workerCount int, separateExpedited bool) []bpf.Instruction {
 	program := []bpf.Instruction{
 		bpf.LoadAbsolute{Off: wire.LaneOffset, Size: 1},
@@ -32,8 +32,13 @@ func buildSteeringProgram(workerCount int, separateExpedited bool) []bpf.Instruc
 	if separateExpedited {
 		program = append(program,
 			bpf.TAX{},
+			bpf.LoadAbsolute{Off: 0, Size: 1},
+			bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 2},
+			bpf.JumpIf{Cond: bpf.JumpEqual, Val: wire.Version << 2, SkipTrue: 3},
 			bpf.LoadAbsolute{Off: wire.LaneOffset, Size: 1},
 			bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: 1},
+			bpf.Jump{Skip: 1},
+			bpf.LoadConstant{Dst: bpf.RegA, Val: 2},
 			bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: uint32(workerCount)},
 			bpf.ALUOpX{Op: bpf.ALUOpAdd},
 		)
@@ -47,6 +52,9 @@ func selectHopLimit(datagram []byte) uint8 {
 	const minHopLimit = 64
 	if len(datagram) <= wire.LaneOffset {
 		return minHopLimit
+	}
+	if wire.IsDeferrable(datagram) {
+		return minHopLimit + wire.LaneCount
 	}
 	return minHopLimit + datagram[wire.LaneOffset]%wire.LaneCount
 }

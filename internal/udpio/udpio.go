@@ -77,7 +77,7 @@ type Options struct {
 	// WorkerCount is the number of Conns. Each lane of a session always reaches the same one.
 	WorkerCount int
 	// SeparateExpedited gives expedited lanes their own receive buffers, so that overload does not
-	// drop probes and voice.
+	// drop probes and voice. A datagram with wire.Header.IsDeferrable then ends no wait of Receive.
 	SeparateExpedited bool
 	// WakeInterval is the least time between two wake-ups of a worker, like interrupt moderation
 	// in a NIC. It trades delay for CPU time, and delays timeouts too.

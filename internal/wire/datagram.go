@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 )
@@ -40,12 +41,20 @@ const (
 // FirstByte returns the byte that starts a datagram of this type.
 func (t DatagramType) FirstByte() byte { return Version<<4 | byte(t)<<2 }
 
+// typeMask selects the type in the first byte. Those bits are 0 in a DatagramData with Header.IsDeferrable.
+const typeMask = 3 << 2
+
+// IsDeferrable returns Header.IsDeferrable of a datagram of any type.
+func IsDeferrable(datagram []byte) bool {
+	return len(datagram) > 0 && datagram[0]>>2 == Version<<2
+}
+
 // ParseDatagramType returns DatagramInvalid for an empty datagram or another version.
 func ParseDatagramType(datagram []byte) DatagramType {
 	if len(datagram) == 0 || datagram[0]>>4 != Version {
 		return DatagramInvalid
 	}
-	return DatagramType(datagram[0] >> 2 & 3)
+	return cmp.Or(DatagramType(datagram[0]&typeMask>>2), DatagramData)
 }
 
 // AckRequest tells the receiver of a datagram how soon to acknowledge it.
@@ -99,8 +108,10 @@ func (t Timestamp) Sub(earlier Timestamp) time.Duration {
 // Header starts each DatagramData. Records and a tag follow it.
 type Header struct {
 	AckRequest AckRequest
-	Provider   ProviderID
-	Lane       Lane
+	// IsDeferrable marks a probe that need not wake its receiver.
+	IsDeferrable bool
+	Provider     ProviderID
+	Lane         Lane
 	// Session is the index that the receiver chose in the handshake.
 	Session  uint32
 	Counter  uint64
@@ -110,6 +121,9 @@ type Header struct {
 // Encode writes the header to the first HeaderSize bytes of datagram.
 func (h Header) Encode(datagram []byte) {
 	datagram[0] = DatagramData.FirstByte() | byte(h.AckRequest)
+	if h.IsDeferrable {
+		datagram[0] &^= typeMask
+	}
 	datagram[LaneOffset] = byte(h.Provider)<<5 | byte(h.Lane)
 	binary.BigEndian.PutUint32(datagram[SessionOffset:], h.Session)
 	putUint48(datagram[6:], h.Counter)
@@ -127,12 +141,13 @@ func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
 		return Header{}, nil, false
 	}
 	return Header{
-		AckRequest: AckRequest(datagram[0] & 3),
-		Provider:   ProviderID(datagram[LaneOffset] >> 5),
-		Lane:       Lane(datagram[LaneOffset] % LaneCount),
-		Session:    binary.BigEndian.Uint32(datagram[SessionOffset:]),
-		Counter:    getUint48(datagram[6:]),
-		SendTime:   Timestamp(binary.BigEndian.Uint32(datagram[12:])),
+		IsDeferrable: IsDeferrable(datagram),
+		AckRequest:   AckRequest(datagram[0] & 3),
+		Provider:     ProviderID(datagram[LaneOffset] >> 5),
+		Lane:         Lane(datagram[LaneOffset] % LaneCount),
+		Session:      binary.BigEndian.Uint32(datagram[SessionOffset:]),
+		Counter:      getUint48(datagram[6:]),
+		SendTime:     Timestamp(binary.BigEndian.Uint32(datagram[12:])),
 	}, datagram[HeaderSize : len(datagram)-TagSize], true
 }
 

@@ -9,6 +9,7 @@ import (
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/udpio/mmsg"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const sendBatchSize = 3 * udpio.MaxTrainDatagrams
@@ -116,11 +117,11 @@ func (s *shard) sendDelivery(d *delivery, buffers *workerBuffers) {
 }
 
 // measureTrain returns how many leading datagrams can be one train: they have the same link and
-// size, except that the last may be shorter.
+// size, except that the last may be shorter. The kernel steers them all by the first, so that must not be deferrable.
 func measureTrain(datagrams []*datagram) int {
 	link, segmentSize := datagrams[0].link, len(datagrams[0].payload)
 	length := 1
-	for length < min(len(datagrams), udpio.MaxTrainDatagrams) && datagrams[length].link == link &&
+	for length < min(len(datagrams), udpio.MaxTrainDatagrams) && datagrams[length].link == link && !wire.IsDeferrable(datagrams[0].payload) &&
 		len(datagrams[length-1].payload) == segmentSize && len(datagrams[length].payload) <= segmentSize {
 		length++
 	}

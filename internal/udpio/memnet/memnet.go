@@ -73,7 +73,7 @@ func (n *Network) Listen(options udpio.Options) ([]udpio.Conn, error) {
 	group := make([]*conn, max(options.WorkerCount, 1))
 	conns := make([]udpio.Conn, len(group))
 	for index := range group {
-		group[index] = &conn{network: n, addresses: addresses, changed: make(chan struct{}, 1)}
+		group[index] = &conn{network: n, addresses: addresses, defersProbes: options.SeparateExpedited, changed: make(chan struct{}, 1)}
 		conns[index] = group[index]
 	}
 	for _, address := range addresses {
@@ -111,9 +111,10 @@ type queuedDatagram struct {
 }
 
 type conn struct {
-	network   *Network
-	addresses []netip.AddrPort
-	changed   chan struct{} // makes Receive read the fields below again
+	network      *Network
+	addresses    []netip.AddrPort
+	defersProbes bool
+	changed      chan struct{} // makes Receive read the fields below again
 
 	mutex             sync.Mutex
 	queue             []queuedDatagram // in order of arrival
@@ -173,13 +174,13 @@ func (c *conn) Receive(timeout time.Duration) ([]udpio.Message, error) {
 	defer c.mutex.Unlock()
 	for !c.isClosed {
 		now := time.Now()
-		if c.countArrivals(now) > 0 || c.isWoken || !now.Before(deadline) {
+		delay := deadline.Sub(now)
+		if index := slices.IndexFunc(c.queue, func(d queuedDatagram) bool { return !c.defersProbes || !wire.IsDeferrable(d.Data) }); index >= 0 {
+			delay = min(delay, c.queue[index].arrivalTime.Sub(now))
+		}
+		if delay <= 0 || c.isWoken {
 			c.isWoken = false
 			return c.takeArrivals(now), nil
-		}
-		delay := deadline.Sub(now)
-		if len(c.queue) > 0 {
-			delay = min(delay, c.queue[0].arrivalTime.Sub(now))
 		}
 		c.mutex.Unlock()
 		select {
