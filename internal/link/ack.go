@@ -56,7 +56,7 @@ func (l *Link) attachAcks(now time.Duration, actions *Actions) {
 			continue
 		}
 		probe.Acks |= awaited
-		probe.IsDeferrable = probe.IsDeferrable && awaited == 0 && current.inbound.request == wire.AckNone
+		probe.IsDeferrable = probe.IsDeferrable && !l.isActive(now) && awaited == 0 && current.inbound.request == wire.AckNone
 		if now-current.inbound.lastReceivedAt < maxAckAge {
 			probe.Acks.Add(current.provider)
 		}
@@ -119,6 +119,9 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	ack.IsReverseMTULimited, ack.SchedulingDelay = received.size.mayBeMTULimited(), l.monitor.schedulingDelay.get(now)
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
 	ack.RateGrant, ack.ProbeInterval = uint16(l.monitor.Scheduler.GetGrant(now, &l.account)), l.getAnnouncedProbeInterval(now)
+	if l.monitor.Scheduler.IsOverloaded(now) {
+		ack.SchedulingDelay = overloadDelay
+	}
 	l.addInboundSamples(now, received, &ack)
 	ack.IsUninterrupted = now-state.resumedAt > interruptionMemory
 	if l.isPeerAnEdge() {

@@ -26,6 +26,16 @@ func (l *Link) admitProbes(now time.Duration, priority scheduler.Priority, count
 	return l.monitor.Scheduler.Admit(now, &l.account, scheduler.Request{Priority: priority, DatagramCount: count})
 }
 
+// admitOrRetry schedules a poll if request is refused. Polls cost more than datagrams, so it waits for the tokens.
+func (l *Link) admitOrRetry(now time.Duration, request scheduler.Request, actions *Actions) bool {
+	if l.monitor.Scheduler.Admit(now, &l.account, request) {
+		return true
+	}
+	retryAt := max(l.monitor.Scheduler.GetRetryTime(&l.account, request), now)
+	actions.pollBy(RoundUpToSlowTick(min(retryAt, now+maxRetryInterval)))
+	return false
+}
+
 func (l *Link) isPeerAnEdge() bool { return !l.profile.Backbone && l.profile.ProbeInterval == 0 }
 
 func (l *Link) isActive(now time.Duration) bool { return now-l.activeAt < activityMemory }

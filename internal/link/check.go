@@ -63,8 +63,10 @@ func (l *Link) updateCheck(now time.Duration) time.Duration {
 			current.liveness.cancelRefusedProbes()
 		}
 	}
-	// A deadline between readAt and now waits for the next batch.
-	return max(next, now+1)
+	if next <= now { // The deadline waits for the node to read its backlog, which polls would prolong.
+		return now + min(max(next-l.readAt, 1), unansweredCheckInterval)
+	}
+	return next
 }
 
 func (l *Link) expireExpectations(now time.Duration, current *path) time.Duration {
@@ -104,7 +106,7 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 // failures affect both directions, and this shows one a round trip before an acknowledgement is missed.
 func (l *Link) checkOverdueProbe(now time.Duration, current *path) {
 	state, arrivedAt := &current.liveness, current.inbound.lastArrivalAt
-	overdueAt := arrivedAt + l.peerProbeInterval + normalMargin + l.peerSchedulingDelay
+	overdueAt := arrivedAt + l.peerProbeInterval + l.getNormalMargin()
 	if l.isPeerProbing() && state.overdueSince != arrivedAt && overdueAt <= l.readAt && l.delivers(current) {
 		state.overdueSince, state.needsProbe, state.lastProbeAt = arrivedAt, true, now
 	}
@@ -124,7 +126,8 @@ func (l *Link) planCheck(now time.Duration, actions *Actions) {
 	if state.isUnanswered {
 		interval = max(interval, unansweredCheckInterval)
 	}
-	if state.overdue == 0 || !actions.isDue(now, state.lastRoundAt, interval) {
+	isRefused := func(p *path) bool { return p.liveness.refusedSince != 0 }
+	if state.overdue == 0 || slices.ContainsFunc(l.paths, isRefused) || !actions.isDue(now, state.lastRoundAt, interval) {
 		return
 	}
 	state.lastRoundAt = now
@@ -157,9 +160,11 @@ func (l *Link) planCheckProbes(now time.Duration, current *path, actions *Action
 	if state.needsProbe {
 		count++
 	}
-	if !l.admitProbes(now, priority, count) {
+	if !l.admitOrRetry(now, scheduler.Request{Priority: priority, DatagramCount: count}, actions) {
 		state.refusedSince = cmp.Or(state.refusedSince, now)
-		actions.retryLater(max(now, state.refusedSince+maxCheckWait-SlowTick/2))
+		if priority != scheduler.Liveness {
+			actions.pollBy(state.refusedSince + maxCheckWait)
+		}
 		return
 	}
 	if state.needsProbe {
@@ -169,6 +174,9 @@ func (l *Link) planCheckProbes(now time.Duration, current *path, actions *Action
 	if state.burstLength > 0 {
 		actions.addBurst(current.provider, state.burstLength, wire.AckImmediate)
 		state.expectations = append(state.expectations, expectation{sentAt: now, dueAt: now + current.delay.roundTrip, urgentCount: state.burstLength})
+	}
+	if state.refusedSince != 0 {
+		actions.pollBy(now + Tick) // The rounds resume.
 	}
 	state.needsProbe, state.burstLength, state.refusedSince = false, 0, 0
 }

@@ -117,10 +117,8 @@ func (l *Link) planHeartbeat(now time.Duration, p *path, lastAt, interval time.D
 	switch l.activeAt = now; {
 	case now < getDueTime(lastAt):
 		actions.pollBy(getDueTime(lastAt))
-	case l.admitProbes(now, scheduler.Detection, 1):
+	case l.admitOrRetry(now, scheduler.Request{Priority: scheduler.Detection, DatagramCount: 1}, actions):
 		l.requestAck(now, p, wire.AckFast, actions)
 		actions.pollBy(getDueTime(now))
-	default:
-		actions.retryLater(now)
 	}
 }

@@ -72,7 +72,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	// The missing datagrams were due before this one arrived, which may be long before it is read.
 	if reception.MissingCount != 0 && !l.monitor.hasOverflowedSince(reception.ArrivedAt-staleGapAge) &&
 		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
-		state.gaps.commit(now, &state.ack)
+		state.gaps.commit(reception.ArrivedAt, &state.ack)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
 	}
 	state.laneSendTimes[header.Lane] = header.SendTime
@@ -90,7 +90,11 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.AckRequest <= state.request {
 		return Never
 	}
-	if dueAt := now + ackDelays[header.AckRequest]; state.request == wire.AckNone || dueAt < state.ackDueAt {
+	dueAt := now + ackDelays[header.AckRequest]
+	if header.AckRequest != wire.AckImmediate && l.monitor.Scheduler.IsOverloaded(now) {
+		dueAt += SlowTick // The peer allows overloadDelay.
+	}
+	if state.request == wire.AckNone || dueAt < state.ackDueAt {
 		state.ackDueAt = dueAt
 	}
 	state.request = header.AckRequest

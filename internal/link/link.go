@@ -255,7 +255,7 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	l.peerSchedulingDelay, l.isPeerOverflowing = ack.SchedulingDelay, ack.IsOverflowing
 	l.peerProbeInterval = ack.ProbeInterval
 	// The path lost nothing: the peer was late, or the opposite direction failed.
-	if !acked.isAlive() && ack.IsUninterrupted {
+	if !acked.isAlive() && ack.IsUninterrupted && sentAt+time.Microsecond >= acked.liveness.suspectedAt {
 		l.peerHealth.CancelFailure()
 		acked.liveness.health.CancelFailure()
 	}

@@ -111,12 +111,12 @@ func (l *Link) expectAck(now time.Duration, sent *path, request wire.AckRequest)
 // getDeadline returns when expected is overdue.
 func (l *Link) getDeadline(expected expectation) time.Duration {
 	if expected.awaitsProbe {
-		return RoundUpToSlowTick(expected.dueAt + l.peerProbeInterval + normalMargin + l.peerSchedulingDelay)
+		return RoundUpToSlowTick(expected.dueAt + l.peerProbeInterval + l.getNormalMargin())
 	}
 	if expected.urgentCount == 0 {
-		return expected.dueAt + normalMargin + l.peerSchedulingDelay
+		return expected.dueAt + l.getNormalMargin()
 	}
-	return expected.dueAt + l.ackTimer.getMargin()
+	return expected.dueAt + l.ackTimer.getMargin() + l.getOverloadMargin()
 }
 
 // confirmPath notes that a datagram sent at sentAt arrived. It reports whether the path or its

@@ -57,13 +57,17 @@ type probePriority struct {
 	isRoutine bool
 }
 
-func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority) bool {
+func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority, actions *Actions) bool {
+	if l.admitsProbes != nil && !l.admitsProbes(now, p.provider) {
+		actions.pollBy(RoundUpToSlowTick(now))
+		return false
+	}
 	const maxRisk = 8
 	request := scheduler.Request{Priority: scheduler.Measurement, DatagramCount: testBurstLength, Demotion: min(max(1-priority.risk/maxRisk, 0), 2) / 3}
 	if priority.isRoutine {
 		request.Priority = scheduler.Background
 	}
-	return (l.admitsProbes == nil || l.admitsProbes(now, p.provider)) && l.monitor.Scheduler.Admit(now, &l.account, request)
+	return l.admitOrRetry(now, request, actions)
 }
 
 func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
@@ -97,9 +101,7 @@ func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) 
 	case !needsProbes:
 	case now < state.lastBurstAt+testBurstInterval:
 		actions.pollBy(state.lastBurstAt + testBurstInterval)
-	case !l.admitBurst(now, current, priority):
-		actions.retryLater(now)
-	default:
+	case l.admitBurst(now, current, priority, actions):
 		actions.pollBy(now + testBurstInterval)
 		state.lastBurstAt = now
 		state.inFlightCount += testBurstLength

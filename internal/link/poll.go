@@ -46,9 +46,6 @@ type Actions struct {
 
 func (a *Actions) pollBy(deadline time.Duration) { a.NextPollAt = min(a.NextPollAt, deadline) }
 
-// retryLater follows a refusal by the scheduler.
-func (a *Actions) retryLater(now time.Duration) { a.pollBy(RoundUpToSlowTick(now + SlowTick/2)) }
-
 // RoundUpToSlowTick returns the first multiple of SlowTick after deadline.
 func RoundUpToSlowTick(deadline time.Duration) time.Duration {
 	return deadline.Truncate(SlowTick) + SlowTick

@@ -3,12 +3,17 @@ package link
 import (
 	"math"
 	"time"
+
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
 	// toleratedSchedulingDelay is what the fixed timeouts already allow for.
 	toleratedSchedulingDelay = 10 * time.Millisecond
 	maxSchedulingDelay       = 200 * time.Millisecond
+	// overloadDelay is what an overloaded node announces. Both ends of its links add it to all timeouts,
+	// because every false alarm causes more work.
+	overloadDelay = wire.MaxAckDuration
 	// stallFactor makes room for a stall longer than any seen so far.
 	stallFactor  = 2
 	peakHalfLife = 10 * time.Second
@@ -68,4 +73,15 @@ func (l *Link) getSchedulingDelay(now time.Duration) time.Duration {
 // getStallAllowance returns how long a stall of either node may delay a datagram.
 func (l *Link) getStallAllowance(now time.Duration) time.Duration {
 	return stallFactor * max(l.getSchedulingDelay(now)-toleratedSchedulingDelay, 0)
+}
+
+func (l *Link) getOverloadMargin() time.Duration {
+	if l.peerSchedulingDelay >= overloadDelay || l.monitor.Scheduler.IsOverloaded(l.readAt) {
+		return overloadDelay
+	}
+	return 0
+}
+
+func (l *Link) getNormalMargin() time.Duration {
+	return normalMargin + max(l.peerSchedulingDelay, l.getOverloadMargin())
 }

@@ -56,4 +56,6 @@ func (e *loadEstimator) getRateShare(now time.Duration) float64 {
 }
 
 // IsOverloaded reports whether the node's ceilings are under half of their usual value.
-func (s *Scheduler) IsOverloaded(now time.Duration) bool { return s.load.getRateShare(now) < 0.5 }
+func (s *Scheduler) IsOverloaded(now time.Duration) bool {
+	return float64(time.Duration(s.load.toleratedAt.Load())-now) > math.Ln2/2*float64(loadTimeConstant)
+}

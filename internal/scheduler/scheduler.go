@@ -118,6 +118,13 @@ func (s *Scheduler) spendTokens(now time.Duration, account *Account, request Req
 	return true
 }
 
+// GetRetryTime returns the earliest time at which Admit can accept request, whatever its Priority guarantees.
+func (s *Scheduler) GetRetryTime(account *Account, request Request) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.bucket.fullAt, account.granted.fullAt) - time.Duration(request.getBurstShare()*float64(BurstDuration))
+}
+
 // CountDatagrams returns how many datagrams of priority were admitted, and how many requests were refused.
 func (s *Scheduler) CountDatagrams(priority Priority) (admittedCount, refusedCount uint64) {
 	return s.admittedCounts[priority].Load(), s.refusedCounts[priority].Load()

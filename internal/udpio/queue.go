@@ -22,8 +22,6 @@ type queueState struct {
 	meanSize int
 	// delayedSince is zero while messages wait less than maxExpeditedDelay.
 	delayedSince time.Time
-	// Until overloadEnd, a new backlog is part of the last overload.
-	overloadEnd time.Time
 }
 
 // isStale reports whether to drop a read whose newest message has age, as CoDel would. Behind a
@@ -37,9 +35,5 @@ func (q *queueState) isStale(now time.Time, age time.Duration, isEmpty bool) boo
 	case q.delayedSince.IsZero():
 		q.delayedSince = now
 	}
-	if now.Sub(q.delayedSince) <= standingQueueDuration && now.After(q.overloadEnd) {
-		return false
-	}
-	q.overloadEnd = now.Add(standingQueueDuration)
-	return true
+	return now.Sub(q.delayedSince) > standingQueueDuration
 }

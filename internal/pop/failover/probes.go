@@ -20,8 +20,8 @@ const (
 	// maxUnansweredProbes in a row take a target down. They outlast a stall that takes no link down.
 	maxUnansweredProbes = 5
 	// Poll visits every pending target under the mutex that all workers need. Its least interval per
-	// target is about ten times the cost of that.
-	pollIntervalPerTarget = 2 * time.Microsecond
+	// target is about fifty times the cost of that with cold caches.
+	pollIntervalPerTarget = 50 * time.Microsecond
 )
 
 // ProbeRequest is a probe to send along Segments or, if that is empty, on any route to Egress.
@@ -138,7 +138,9 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 			t.detectTimeout(now, polled)
 			requests = append(requests, polled.buildRequest(now))
 		}
-		nextPollAt = min(nextPollAt, max(time.Duration(polled.nextProbeAt.Load()), now+timestampResolution))
+		if nextProbeAt := time.Duration(polled.nextProbeAt.Load()); nextProbeAt > now { // A refused probe waits for the next poll.
+			nextPollAt = min(nextPollAt, max(nextProbeAt, now+timestampResolution))
+		}
 	}
 	t.nextPollAt.Store(int64(nextPollAt))
 	return requests
