@@ -102,7 +102,7 @@ func (p *peer) HandleRecord(sender *mesh.Peer, recordType wire.RecordType, value
 	case wire.RecordStatus:
 		p.handleStatus(sender, value)
 	case wire.RecordPacket:
-		if record, _ := wire.ParseAccessPacket(value); p.eliminator.AcceptTag(p.Now(), record.Tag) {
+		if record, _ := wire.ParseAccessPacket(value); p.eliminator.AcceptTag(record.Tag) {
 			p.shard.checkPacket(p.index, record.Data)
 		}
 	case wire.RecordRouted:

@@ -55,6 +55,7 @@ func newEdgeCommand() *cobra.Command {
 	}
 	flags.Func("uplink", "Internet connection, as `INTERFACE` or local IP address; repeatable", addUplink(false))
 	flags.Func("metered-uplink", "backup that carries traffic only while no other uplink works, as `INTERFACE` or local IP address", addUplink(true))
+	flags.TextVar(&config.VirtualAddress, "virtual-address", netip.Addr{}, "`IP` address that VRRP moves between the site's two edges; its holder is the active edge")
 	guard := newEdgeHostCommand("guard", "Make the tenant's prefixes unreachable until the edge runs; for boot scripts",
 		func(_ *cobra.Command, _ string, config *nodeconfig.Edge) error { return daemon.GuardEdge(config) })
 	erase := newEdgeHostCommand("erase", "Remove the routes, rules, key and configuration file of a stopped edge",

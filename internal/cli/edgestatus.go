@@ -51,8 +51,15 @@ func formatEdgeStatus(status daemon.EdgeStatus) string {
 		}
 		table.addRow(link.PoP, link.Uplink, link.State, carried, roundTrip, loss, formatBytes(link.SentBytes), formatBytes(link.ReceivedBytes), link.Cause)
 	}
-	if status.RoutingError != "" {
-		return fmt.Sprintf("%s\nRouting: %s\n", table, status.RoutingError)
+	text := table.String()
+	if status.IsReady && !status.IsActive {
+		text += "\nStandby: the PoPs deliver to the site's other edge\n"
 	}
-	return table.String()
+	if status.RoutingError != "" {
+		text += "\nRouting: " + status.RoutingError + "\n"
+	}
+	if status.AssignmentError != "" {
+		text += "\nAssignment: " + status.AssignmentError + "; upgrade this edge\n"
+	}
+	return text
 }

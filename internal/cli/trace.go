@@ -60,6 +60,9 @@ func formatTrace(trace *vasterlinev1.TraceResponse) string {
 	summary.addRow("Class", trace.Class)
 	summary.addRow("Epoch", trace.Epoch)
 	summary.addRow("Result", formatOutcome(trace.Outcome)+": "+trace.Explanation)
+	if trace.UnreachableSite != "" {
+		summary.addRow("Backup", fmt.Sprintf("site %s owns the address and is unreachable, so site %s gets the flow", trace.UnreachableSite, trace.DestinationSite))
+	}
 	for _, warning := range trace.Warnings {
 		summary.addRow("Warning", warning)
 	}

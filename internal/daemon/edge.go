@@ -14,6 +14,7 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/edge"
+	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/pki"
@@ -38,6 +39,9 @@ func JoinEdge(ctx context.Context, tokenText, configPath string, config *nodecon
 	response, err := joinWithNoiseKey(ctx, token, &vasterlinev1.JoinRequest{PopDelaysUs: delays}, config.CredentialsDirectory)
 	if err != nil {
 		return err
+	}
+	if err := feature.CheckKnown(response.Assignment); err != nil {
+		return fmt.Errorf("the site needs a newer edge; upgrade, and join with a token from `token join --replace`: %w", err)
 	}
 	if err := saveAssignment(config.CredentialsDirectory, response.Assignment); err != nil {
 		return err
@@ -95,7 +99,7 @@ func measureCandidatePoPs(ctx context.Context, token *vasterlinev1.JoinToken, up
 	return microsecondsByPoP, nil
 }
 
-// RunEdge runs an edge until ctx ends.
+// RunEdge runs an edge until ctx ends and the site's other edge, if it has one, has taken over.
 func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) error {
 	return runProcess(config.Common, logOutput, func(p *process) error {
 		noiseKey, err := pki.LoadNoiseKey(config.CredentialsDirectory, pki.NoiseKeyFile)
@@ -127,7 +131,8 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		installer.submitAssignment(assignment)
 		forwarder, err := edge.New(edge.Options{
 			PrivateKey: noiseKey, Assignment: assignment, OnAssignment: installer.submitAssignment, FetchRoutes: true,
-			Queues: device.Queues(), Uplinks: listUplinks(config), ChangesPorts: true, SocketMark: hostroute.TunnelMark,
+			HasElection: config.VirtualAddress.IsValid(),
+			Queues:      device.Queues(), Uplinks: listUplinks(config), ChangesPorts: true, SocketMark: hostroute.TunnelMark,
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
 		})
 		if err != nil {
@@ -135,7 +140,19 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		}
 		p.registry.MustRegister(forwarder)
 		routed := routedEdge{forwarder, reconciler}
-		return p.runNode(ctx, routed, installer.installAssignments,
+		followElection := func(context.Context) {}
+		if config.VirtualAddress.IsValid() {
+			if followElection, err = hostroute.WatchAddress(config.TUN.NetworkNamespace, config.TUN.Name, config.VirtualAddress, forwarder.SetElected); err != nil {
+				return err
+			}
+		}
+		runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		defer context.AfterFunc(ctx, func() {
+			forwarder.HandOver(runCtx)
+			stop()
+		})()
+		return p.runNode(runCtx, routed, installer.installAssignments, followElection,
 			func(ctx context.Context) { reconciler.Run(ctx, p.logger) },
 			func(ctx context.Context) {
 				p.serveStatus(ctx, func() EdgeStatus { return routed.getStatus(config.Uplinks) })

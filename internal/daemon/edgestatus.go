@@ -26,13 +26,20 @@ const (
 // EdgeStatus is a running edge's own view.
 type EdgeStatus struct {
 	IsReady bool `json:"ready"`
+	// IsActive is false for the standby of two edges.
+	IsActive bool `json:"active"`
+	// AssignmentError says why the edge keeps an outdated assignment. It may be empty.
+	AssignmentError string `json:"assignment_error"`
 	// RoutingError says why the host's routes are incomplete. It may be empty.
 	RoutingError string            `json:"routing_error"`
 	Links        []edge.LinkStatus `json:"links"`
 }
 
 func (e routedEdge) getStatus(uplinks []nodeconfig.Uplink) EdgeStatus {
-	status := EdgeStatus{IsReady: e.IsReady(), Links: e.DescribeLinks()}
+	status := EdgeStatus{IsReady: e.IsReady(), IsActive: e.IsActive(), Links: e.DescribeLinks()}
+	if err := e.GetAssignmentError(); err != nil {
+		status.AssignmentError = err.Error()
+	}
 	if err := e.reconciler.GetError(); err != nil {
 		status.RoutingError = err.Error()
 	}

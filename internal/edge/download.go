@@ -9,6 +9,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/transfer"
@@ -72,7 +73,7 @@ func (r *receiver) handleChunk(source *popLink, chunk wire.AssignmentChunk, data
 		return drop.Malformed
 	}
 	// The PoP may hold an older configuration than the edge's other PoP.
-	if !wire.NewConfigVersion(r.assignment).IsAfter(wire.NewConfigVersion(update.Assignment)) {
+	if !wire.NewConfigVersion(r.assignment).IsAfter(wire.NewConfigVersion(update.Assignment)) && r.checkUpdate(update) {
 		if state.needsAllRoutes = update.IsDelta && !applyRouteDelta(state.base, update); state.needsAllRoutes {
 			return drop.None
 		}
@@ -81,6 +82,30 @@ func (r *receiver) handleChunk(source *popLink, chunk wire.AssignmentChunk, data
 	digest := wire.AccessStatus{SiteDigest: update.SiteDigest, RoutesDigest: update.RoutesDigest}.SelectDigest(r.node.options.FetchRoutes)
 	*state = download{announcedDigest: digest, fetchedDigest: digest}
 	return drop.None
+}
+
+// checkUpdate reports whether the edge knows every field of update. Applying the rest could change its
+// meaning, so the edge otherwise keeps its assignment, and tells the operator.
+func (r *receiver) checkUpdate(update *controlv1.AssignmentUpdate) bool {
+	err, previous := feature.CheckKnown(update), r.node.GetAssignmentError()
+	r.node.assignmentError.Store(&err)
+	if err != nil && previous == nil {
+		r.node.options.Logger.Error("keeping the previous assignment; upgrade this edge", "revision", update.Assignment.Revision, "error", err)
+	}
+	if (err == nil) != (previous == nil) {
+		for _, recipient := range r.pops {
+			recipient.pendingReportCount = reportRepeatCount
+		}
+	}
+	return err == nil
+}
+
+// GetAssignmentError returns why the edge has not applied its latest assignment, or nil.
+func (n *Node) GetAssignmentError() error {
+	if err := n.assignmentError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // applyRouteDelta completes the routes of update with those of base, and reports whether they then

@@ -20,6 +20,8 @@ type receiver struct {
 	queue        tun.Queue
 	writtenCount uint64
 	eliminator   redundancy.Eliminator
+	quarantine   quarantine
+	takeover     takeover
 
 	assignment *vasterlinev1.Assignment
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
@@ -42,7 +44,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
 			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
-			sender.statusAt = r.Now()
+			sender.statusAt, sender.view, r.takeover.updateAt = r.Now(), status.Edges, 0
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
 			sender.peers.RankPeers()
 			r.sendPendingReport(sender)
@@ -68,7 +70,7 @@ func (r *receiver) handlePacket(value []byte) drop.Reason {
 	if !ok {
 		return drop.Malformed
 	}
-	if !r.eliminator.AcceptTag(r.Now(), record.Tag) {
+	if !r.acceptPacket(&record) {
 		return drop.SecondCopy
 	}
 	r.writePacket(record.Data)
@@ -84,6 +86,7 @@ func (r *receiver) writePacket(packet []byte) {
 func (r *receiver) HandleLinkChange(peer *mesh.Peer) {
 	changed := peer.Owner.(*popLink)
 	r.handleUplinkChange(changed)
+	r.takeover.updateAt = 0
 	r.checkMembers(changed, changed.members.SetState(changed.memberIndex, member.GradeLink(changed.getPeer().Selection())))
 	r.selectPoP()
 }
@@ -100,5 +103,5 @@ func (r *receiver) FinishBatch() time.Duration {
 		r.node.receivedCount.Add(r.writtenCount)
 		r.writtenCount = 0
 	}
-	return min(r.retirePoPs(), r.requestChunks(), r.changePorts())
+	return min(r.retirePoPs(), r.requestChunks(), r.changePorts(), r.updateTakeover())
 }

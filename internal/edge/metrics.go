@@ -11,6 +11,7 @@ import (
 
 var (
 	uplinkUpMetric = prometheus.NewDesc("vasterline_edge_uplink_up", "1 while the uplink reaches a PoP.", []string{"uplink"}, nil)
+	activeMetric   = prometheus.NewDesc("vasterline_edge_active", "1 while the PoPs deliver the site's packets to this edge.", nil, nil)
 	packetsMetric  = prometheus.NewDesc("vasterline_edge_packets_total", "Packets read from and written to the TUN device.", []string{"direction"}, nil)
 	switchesMetric = prometheus.NewDesc("vasterline_edge_pop_changes_total", "Changes of the PoP that the edge sends to.", nil, nil)
 )
@@ -23,6 +24,11 @@ func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	n.mesh.Collect(metrics)
+	var isActive float64
+	if n.IsActive() {
+		isActive = 1
+	}
+	metrics <- prometheus.MustNewConstMetric(activeMetric, prometheus.GaugeValue, isActive)
 	var working wire.UplinkBitmap
 	for _, current := range *n.publishedPoPs.Load() {
 		working |= current.peers.GetWorkingUplinks()

@@ -39,6 +39,8 @@ type Options struct {
 	// ChangesPorts lets a link that stays down change its source port. Listen then gets each uplink
 	// twice, and its Conn must be a udpio.Rebinder.
 	ChangesPorts bool
+	// HasElection means that Node.SetElected decides which of the site's edges is active.
+	HasElection bool
 	// SocketMark is udpio.Options.Mark.
 	SocketMark     uint32
 	WakeInterval   time.Duration
@@ -63,9 +65,11 @@ type Node struct {
 	// standby takes the flows that active has diverted. It may be nil.
 	standby atomic.Pointer[popLink]
 	// secondMember is another member of the active PoP, for the second copy of a packet. It may be nil.
-	secondMember atomic.Pointer[popLink]
-	treatments   treatmentTable
-	sitePrefixes atomic.Pointer[[]netip.Prefix]
+	secondMember    atomic.Pointer[popLink]
+	treatments      treatmentTable
+	role            roleState
+	assignmentError atomic.Pointer[error]
+	sitePrefixes    atomic.Pointer[[]netip.Prefix]
 	// pendingError is an ICMP error for the receiving worker to write to the TUN device.
 	pendingError atomic.Pointer[[]byte]
 	// assignments holds the latest assignment that OnAssignment has not seen.
@@ -97,9 +101,8 @@ func New(options Options) (*Node, error) {
 		mesh:        mesh.NewNode(mesh.Options{PrivateKey: options.PrivateKey, Conns: []udpio.Conn{conn}, Environment: options.Environment}),
 		assignments: make(chan *vasterlinev1.Assignment, 1),
 	}
-	inbound := &receiver{node: node, queue: options.Queues[0]}
+	inbound := &receiver{node: node, queue: options.Queues[0], quarantine: quarantine{endsAt: link.Never}}
 	inbound.Worker = node.mesh.AddWorker(inbound)
-	inbound.eliminator.StartQuarantine(node.mesh.Now())
 	inbound.applyAssignment(options.Assignment)
 	for _, queue := range options.Queues {
 		node.senders = append(node.senders, &sender{Worker: node.mesh.AddWorker(nil), node: node, queue: queue})
@@ -132,5 +135,5 @@ func (n *Node) Run(ctx context.Context) error {
 // IsReady reports whether the edge has a working session with a PoP that is ready.
 func (n *Node) IsReady() bool {
 	active := n.active.Load()
-	return active != nil && active.isReady.Load() && active.getPeer().Selection().Quality() > link.Down
+	return !n.role.isStopping.Load() && active != nil && active.isReady.Load() && active.getPeer().Selection().Quality() > link.Down
 }

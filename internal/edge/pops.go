@@ -40,6 +40,10 @@ type popLink struct {
 	retireAt time.Duration
 	download download
 
+	view          wire.EdgeView
+	sentStatus    wire.EdgeStatus
+	statusRetryAt time.Duration
+
 	workingUplinks wire.UplinkBitmap
 	// pendingReportCount is how often workingUplinks has yet to be sent to the PoP.
 	pendingReportCount int

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// reportRepeatCount is how often a wire.EdgeStatus is sent, because it has no acknowledgement.
+	// reportRepeatCount is how often a wire.EdgeStatus is sent for a change that no wire.EdgeView acknowledges.
 	reportRepeatCount = 3
 	// A link that stays down gets a new source port at intervals that double. The first exceeds the
 	// restart of a PoP. The longest bounds the recovery once a NAT works again.
@@ -47,7 +47,7 @@ func (r *receiver) handleUplinkChange(changed *popLink) {
 func (r *receiver) sendPendingReport(recipient *popLink) {
 	if recipient.pendingReportCount > 0 && recipient.workingUplinks != 0 {
 		recipient.pendingReportCount--
-		r.SendControl(recipient.getPeer(), wire.RecordStatus, wire.EdgeStatus{WorkingUplinks: recipient.workingUplinks}.Append(nil))
+		r.sendStatus(recipient)
 	}
 }
 

@@ -84,7 +84,9 @@ type Edge struct {
 	Uplinks   []Uplink       `yaml:"uplinks,omitempty"`
 	TUN       TUN            `yaml:"tun"`
 	LANRoutes []LANRoute     `yaml:"lan_routes,omitempty"`
-	DataPlane `yaml:",inline"`
+	// VirtualAddress is the LAN address that VRRP moves between the site's two edges. Its holder is the active edge.
+	VirtualAddress netip.Addr `yaml:"virtual_address"`
+	DataPlane      `yaml:",inline"`
 }
 
 // DefaultDeviceName is the default of TUN.Name.

@@ -119,6 +119,7 @@ func (e *Edge) Normalize(baseDirectory string) error {
 	e.TUN.Queues = cmp.Or(e.TUN.Queues, 1)
 	err := cmp.Or(e.Common.Normalize(baseDirectory), e.validate(),
 		checkInterfaceName("tun.name", e.TUN.Name), e.validateUplinks(),
+		checkKey(!e.VirtualAddress.IsUnspecified() && !e.VirtualAddress.IsMulticast(), "virtual_address", "expected a unicast address, found %s", e.VirtualAddress),
 		checkKey(e.TUN.Queues >= 1 && e.TUN.Queues < wire.MaxWorkers, "tun.queues", "expected 1 to %d, found %d", wire.MaxWorkers-1, e.TUN.Queues))
 	for index, route := range e.LANRoutes {
 		keyPath := fmt.Sprintf("lan_routes.%d.", index)

@@ -30,8 +30,8 @@ type assignmentKey struct {
 	withRoutes    bool
 }
 
-func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
-	status := wire.AccessStatus{MemberStatus: w.node.getMemberStatus(false)}
+func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer) wire.AccessStatus {
+	status := wire.AccessStatus{MemberStatus: w.node.getMemberStatus(false), Edges: attached.edges.buildView(recipient)}
 	site := w.config.policy.Site(attached.id)
 	if site == nil {
 		return status
@@ -53,10 +53,14 @@ func (w *worker) buildAccessStatus(attached *attachedSite) wire.AccessStatus {
 }
 
 func (w *worker) sendAccessStatus(site *attachedSite) {
-	w.scratch = w.buildAccessStatus(site).Append(w.scratch[:0])
 	for peer := range site.allPeers {
-		w.SendControl(peer, wire.RecordStatus, w.scratch)
+		w.sendPeerStatus(site, peer)
 	}
+}
+
+func (w *worker) sendPeerStatus(site *attachedSite, recipient *mesh.Peer) {
+	w.scratch = w.buildAccessStatus(site, recipient).Append(w.scratch[:0])
+	w.SendControl(recipient, wire.RecordStatus, w.scratch)
 }
 
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
@@ -67,7 +71,7 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 	}
 	document, key := attached.assignment.Load(), assignmentKey{request.Base, wire.ConfigVersion{Generation: uint8(w.config.generation), Revision: w.config.revision}, request.WithRoutes}
 	if document == nil || document.ID != request.Document && document.assignmentKey != key {
-		update, status := w.config.buildAssignmentUpdate(site, request), w.buildAccessStatus(attached)
+		update, status := w.config.buildAssignmentUpdate(site, request), w.buildAccessStatus(attached, peer)
 		update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
 		data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
 		document = &encodedAssignment{transfer.NewDocument(data), key}

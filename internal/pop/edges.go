@@ -2,26 +2,68 @@ package pop
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
-	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
+
+// attachedEdge is one edge of a site. Its set is never empty, because a worker may hold it after its removal.
+type attachedEdge struct {
+	mesh.UplinkSet
+	index     uint8
+	publicKey session.PublicKey
+	report    atomic.Pointer[edgeReport]
+}
+
+// siteEdges is the edges of a site that have a session with this node.
+type siteEdges struct {
+	// active gets the site's packets. It is nil only for a WireGuard router.
+	active  atomic.Pointer[attachedEdge]
+	byIndex [wire.MaxEdges]atomic.Pointer[attachedEdge]
+	// hasTwoKeys means that the configuration lists two edges.
+	hasTwoKeys atomic.Bool
+
+	// mutex serializes the changes of active, and guards the rest.
+	mutex          sync.Mutex
+	claim          wire.EdgeClaim
+	announcedRoles [wire.MaxEdges]wire.EdgeRole
+}
+
+func (s *siteEdges) all(yield func(*attachedEdge) bool) {
+	for index := range s.byIndex {
+		if edge := s.byIndex[index].Load(); edge != nil && !yield(edge) {
+			return
+		}
+	}
+}
+
+// findEdge returns nil if the edge of peer has been removed.
+func (s *siteEdges) findEdge(peer *mesh.Peer) *attachedEdge {
+	for edge := range s.all {
+		if edge.publicKey == peer.PublicKey() {
+			return edge
+		}
+	}
+	return nil
+}
 
 // hasEdge is false for the site of a WireGuard router.
 func (s *attachedSite) hasEdge() bool { return s.tunnel == nil }
 
 // getActiveEdge returns the uplinks of the edge that gets the site's packets.
-func (s *attachedSite) getActiveEdge() *mesh.UplinkSet { return &s.edges[0] }
+func (s *attachedSite) getActiveEdge() *mesh.UplinkSet { return &s.edges.active.Load().UplinkSet }
 
-// getPeer returns the best uplink of the active edge. It is nil only for a WireGuard router.
+// getPeer returns the best uplink of the active edge. The site must have an edge.
 func (s *attachedSite) getPeer() *mesh.Peer { return s.getActiveEdge().GetBestPeer() }
 
 // allPeers yields each uplink of each edge.
 func (s *attachedSite) allPeers(yield func(*mesh.Peer) bool) {
-	for index := range s.edges {
-		for _, peer := range s.edges[index].ListPeers() {
+	for edge := range s.edges.all {
+		for _, peer := range edge.ListPeers() {
 			if !yield(peer) {
 				return
 			}
@@ -30,23 +72,9 @@ func (s *attachedSite) allPeers(yield func(*mesh.Peer) bool) {
 }
 
 func (s *attachedSite) rankUplinks() {
-	for index := range s.edges {
-		s.edges[index].RankPeers()
+	for edge := range s.edges.all {
+		edge.RankPeers()
 	}
-}
-
-// handleEdgeStatus checks the uplinks that the sender's edge has lost, before a packet is lost on them.
-func (s *attachedSite) handleEdgeStatus(sender *mesh.Peer, value []byte) drop.Reason {
-	status, ok := wire.ParseEdgeStatus(value)
-	if !ok {
-		return drop.Malformed
-	}
-	for index := range s.edges {
-		if slices.Contains(s.edges[index].ListPeers(), sender) {
-			s.edges[index].CheckUplinks(^status.WorkingUplinks)
-		}
-	}
-	return drop.None
 }
 
 // admitUplink accepts the edge of any site, not only of those assigned here: an edge that was
@@ -63,9 +91,16 @@ func (n *Node) admitUplink(publicKey session.PublicKey, uplink wire.Uplink) *mes
 	isNew := attached == nil || !attached.hasEdge()
 	if isNew {
 		attached = &attachedSite{id: site.ID}
+		attached.edges.hasTwoKeys.Store(site.CountEdges() > 1)
 	}
 	peer := n.mesh.NewUplinkPeer(publicKey, uplink, mesh.RoleSite, attached)
-	attached.edges[0].AddPeer(peer)
+	edge := attached.edges.findEdge(peer)
+	if edge == nil {
+		edge = &attachedEdge{index: uint8(slices.Index(site.PublicKeys[:], publicKey)), publicKey: publicKey}
+	}
+	edge.AddPeer(peer)
+	attached.edges.byIndex[edge.index].Store(edge)
+	n.selectActiveEdge(attached, 0)
 	if isNew {
 		n.attachSite(attached, site)
 	}
@@ -73,16 +108,40 @@ func (n *Node) admitUplink(publicKey session.PublicKey, uplink wire.Uplink) *mes
 	return peer
 }
 
-// detachUplink detaches the site with its last uplink. That one stays in its set, because a worker
-// may still hold the site. The caller holds configMutex.
+// detachUplink detaches an edge with its last uplink. The caller holds configMutex.
 func (n *Node) detachUplink(peer *mesh.Peer) {
 	site := peer.Owner.(*attachedSite)
-	if slices.Equal(slices.Collect(site.allPeers), []*mesh.Peer{peer}) {
+	switch edge := site.edges.findEdge(peer); {
+	case edge == nil:
+	case slices.Equal(edge.ListPeers(), []*mesh.Peer{peer}):
+		n.detachEdge(site, edge)
+	default:
+		edge.RemovePeer(peer)
+		n.mesh.RemovePeer(peer)
+	}
+}
+
+// detachEdge detaches site with its last edge.
+func (n *Node) detachEdge(site *attachedSite, edge *attachedEdge) {
+	site.edges.byIndex[edge.index].Store(nil)
+	n.selectActiveEdge(site, 0)
+	for _, peer := range edge.ListPeers() {
+		n.mesh.RemovePeer(peer)
+	}
+	if site.edges.active.Load() == edge {
 		n.detachSite(site)
-		return
 	}
-	for index := range site.edges {
-		site.edges[index].RemovePeer(peer)
+}
+
+// detachRevoked ends the sessions of attached whose key configured no longer has.
+func (n *Node) detachRevoked(attached *attachedSite, configured *policy.Site) {
+	if !attached.hasEdge() && attached.tunnel.GetPublicKey() != configured.PublicKeys[0] {
+		n.detachSite(attached)
 	}
-	n.mesh.RemovePeer(peer)
+	attached.edges.hasTwoKeys.Store(configured.CountEdges() > 1)
+	for edge := range attached.edges.all {
+		if edge.publicKey != configured.PublicKeys[edge.index] {
+			n.detachEdge(attached, edge)
+		}
+	}
 }

@@ -75,7 +75,7 @@ func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32
 		return drop.SpoofedSource
 	case decision.Verdict == policy.Denied:
 		return drop.Denied
-	case decision.Verdict != policy.Forward || entry.destination.ID != destination:
+	case decision.Verdict != policy.Forward || entry.destination.ID != destination && !w.isBackupSite(source, destination):
 		return drop.WrongDestination
 	case w.node.isTenantStale(decision.Destination):
 		return drop.CatchingUp
@@ -88,9 +88,11 @@ func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, pac
 	if site == nil {
 		return drop.SiteUnreachable
 	}
-	// A router eliminates nothing, and another PoP may be handing it copy 0.
-	if packet.Tag.IsDivergent && copyNumber != 0 && !site.hasEdge() || !site.delivered.AcceptTag(w.Now(), packet.Tag) {
+	if !site.acceptCopy(packet.Tag, copyNumber) {
 		return drop.SecondCopy
+	}
+	if packet.Tag.IsDivergent && copyNumber != 0 {
+		treatment |= wire.TreatmentSecondCopy
 	}
 	w.counters[stageEgress].add(len(packet.Data))
 	return w.sendSitePacket(site, treatment, packet)

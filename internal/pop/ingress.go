@@ -49,7 +49,7 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 	if !ok {
 		return drop.Malformed
 	}
-	if !source.received.AcceptTag(w.Now(), record.Tag) {
+	if !source.received.AcceptTag(record.Tag) {
 		return drop.SecondCopy
 	}
 	// A drain may be complete before the edge's next probe would tell it to leave.
@@ -76,6 +76,9 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 		w.markSecondCopy(source, packet, received)
 	}
 	egress, ok := w.selectFlowEgress(packet)
+	if egress.hasFailed() {
+		egress, ok = w.selectBackupSite(packet, &w.flow, egress, ok)
+	}
 	w.correctTreatment(source, packet, received, treatment|w.selectStandbyTreatment(source, egress, packet.class))
 	if !ok {
 		return drop.NotReady

@@ -80,6 +80,8 @@ func (w *worker) reportLink(header wire.RouteHeader, notice wire.Notice) {
 func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket, received, expected wire.Treatment) {
 	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
-		w.sendSiteMessage(source.getPeer(), wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: expected}, nil)
+		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
+			w.sendSiteMessage(edge.GetBestPeer(), wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: expected}, nil)
+		}
 	}
 }

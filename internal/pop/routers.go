@@ -21,7 +21,7 @@ func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 	h.configMutex.Lock()
 	defer h.configMutex.Unlock()
 	site := h.snapshot.Load().policy.SiteByKey(publicKey)
-	if site == nil {
+	if site == nil || site.PublicKeys[1] != (session.PublicKey{}) { // A router and an edge would keep evicting each other.
 		return nil
 	}
 	if tunnel := h.sites.find(site.ID).findOwnTunnel(); tunnel != nil {

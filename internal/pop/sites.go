@@ -3,14 +3,11 @@ package pop
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"sync/atomic"
 
 	"vasterline.dev/vasterline/internal/link"
-	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/redundancy"
-	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -19,8 +16,8 @@ type attachedSite struct {
 	id wire.SiteID
 	// next chains the sites of one bucket of the siteTable.
 	next atomic.Pointer[attachedSite]
-	// A site has either edges, which only edges.go accesses, or a tunnel.
-	edges        [wire.MaxEdges]mesh.UplinkSet
+	// A site has either edges, which only edges.go and activeedge.go access, or a tunnel.
+	edges        siteEdges
 	tunnel       routerTunnel
 	lastPacketAt atomic.Int64
 	// received eliminates copies of the packets from the site, and delivered of those to it.
@@ -46,13 +43,6 @@ func (s *attachedSite) getQuality() link.Quality {
 		return link.Avoided
 	}
 	return selection.Quality()
-}
-
-func (s *attachedSite) getPublicKey() session.PublicKey {
-	if s.tunnel != nil {
-		return s.tunnel.GetPublicKey()
-	}
-	return s.getPeer().PublicKey()
 }
 
 // siteTable finds an attached site without a lock. Writers hold Node.configMutex.
@@ -114,9 +104,10 @@ func (n *Node) attachSite(attached *attachedSite, site *policy.Site) {
 
 // refreshSite applies current to an attached site. The caller holds configMutex.
 func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
-	if site := current.policy.Site(attached.id); site == nil || !slices.Contains(site.PublicKeys[:], attached.getPublicKey()) {
+	if site := current.policy.Site(attached.id); site == nil {
 		n.detachSite(attached)
 	} else {
+		n.detachRevoked(attached, site)
 		attached.configureRates(site)
 		for peer := range attached.allPeers {
 			peer.Configure(&current.ports)

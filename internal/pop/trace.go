@@ -90,7 +90,7 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 		t.setOutcome(vasterlinev1.TraceResponse_DENIED, "policy %s denies the flow", t.Rule.GetPolicy())
 	case policy.Forward:
 		t.Class = decision.Class.Name
-		w.planTraceRoutes(t, &classifiedPacket{flowLabel: flow.Label(source.ID), destination: newDestinationSite(decision.Destination), class: decision.Class})
+		w.planTraceRoutes(t, flow, &classifiedPacket{source: source.ID, flowLabel: flow.Label(source.ID), destination: newDestinationSite(decision.Destination), class: decision.Class})
 	}
 	return nil
 }
@@ -107,8 +107,14 @@ func (w *worker) getIngressRole(site *attachedSite, self *popEntry) controlv1.Tr
 	return controlv1.TraceResult_IDLE
 }
 
-func (w *worker) planTraceRoutes(t *trace, packet *classifiedPacket) {
+func (w *worker) planTraceRoutes(t *trace, flow *ippacket.Flow, packet *classifiedPacket) {
 	egress, ok := w.selectEgress(packet)
+	if egress.hasFailed() {
+		egress, ok = w.selectBackupSite(packet, flow, egress, ok)
+	}
+	if name := packet.destination.Name; name != t.DestinationSite {
+		t.UnreachableSite, t.DestinationSite = t.DestinationSite, name
+	}
 	if !ok {
 		t.setOutcome(vasterlinev1.TraceResponse_SITE_UNREACHABLE, "pop %s has no route to any PoP of site %s", t.Ingress, t.DestinationSite)
 		return

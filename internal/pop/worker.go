@@ -100,7 +100,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 		case wire.RecordMessage:
 			return w.handleAssignmentRequest(sender, peer, value)
 		case wire.RecordStatus:
-			return sender.handleEdgeStatus(peer, value)
+			return w.handleEdgeStatus(sender, peer, value)
 		}
 	}
 	return drop.WrongRole
@@ -110,6 +110,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 	if site, ok := peer.Owner.(*attachedSite); ok {
 		site.rankUplinks()
+		w.announceRoles(site)
 		w.node.tracker.AdvanceGeneration()
 		if site.getQuality() == link.Down {
 			w.announceSiteFailure(site)
@@ -149,7 +150,7 @@ func (w *worker) AppendStatus(buffer []byte, peer *mesh.Peer) []byte {
 	if site, ok := peer.Owner.(*attachedSite); ok {
 		w.config = w.node.snapshot.Load()
 		site.rankUplinks()
-		return w.buildAccessStatus(site).Append(buffer)
+		return w.buildAccessStatus(site, peer).Append(buffer)
 	}
 	return w.node.appendBackboneStatus(buffer, peer.Owner.(*memberLink))
 }

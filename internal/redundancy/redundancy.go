@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxCopyLag bounds the time between the copies of a packet: a stall, and a difference in delay.
-	// It matters only after an Eliminator has lost its state.
+	// It matters only when one Eliminator takes over from another.
 	MaxCopyLag = 2 * time.Second
 
 	// These bound one generation of an Eliminator's tables, and its memory to about 6 MiB.
@@ -55,29 +55,35 @@ type Eliminator struct {
 	// Element 0 of each table is the current generation, and element 1 the previous one.
 	blocks [2]map[block]uint64
 	// floors holds the lowest number of each stream that is above all evicted ones.
-	floors           [2]map[uint64]uint64
-	quarantineEndsAt time.Duration
-}
-
-// StartQuarantine notes that another Eliminator may have delivered to the site until now. For
-// MaxCopyLag, no packet passes whose copies took different PoPs.
-func (e *Eliminator) StartQuarantine(now time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.quarantineEndsAt = now + MaxCopyLag
+	floors [2]map[uint64]uint64
 }
 
 // AcceptTag records tag, and reports whether it is new or not set.
-func (e *Eliminator) AcceptTag(now time.Duration, tag wire.SequenceTag) bool {
-	return !tag.IsSet() || e.addTag(now, tag)
+func (e *Eliminator) AcceptTag(tag wire.SequenceTag) bool { return !tag.IsSet() || e.addTag(tag) }
+
+// AcceptCopy is AcceptTag with a separate record for each copyNumber, 0 or 1.
+func (e *Eliminator) AcceptCopy(tag wire.SequenceTag, copyNumber uint8) bool {
+	return !tag.IsSet() || e.addTag(deriveTag(tag, copyRecord+copyNumber))
 }
 
-func (e *Eliminator) addTag(now time.Duration, tag wire.SequenceTag) (isNew bool) {
+// AcceptSecondArrival is AcceptTag for a packet whose copies another Eliminator may get too. It passes the
+// packet only once both of its copies have arrived here, which proves that the other has none.
+func (e *Eliminator) AcceptSecondArrival(tag wire.SequenceTag, copyNumber uint8) bool {
+	return e.AcceptCopy(tag, copyNumber) && !e.addTag(deriveTag(tag, arrivalRecord)) && e.addTag(tag)
+}
+
+// Further records of one tag. copyRecord+1 is that of copy 1.
+const arrivalRecord, copyRecord = 1, 2
+
+// deriveTag returns a tag of a stream that no Sequencer has.
+func deriveTag(tag wire.SequenceTag, record uint8) wire.SequenceTag {
+	tag.Stream += uint64(record) * (wire.MaxStreamID + 1)
+	return tag
+}
+
+func (e *Eliminator) addTag(tag wire.SequenceTag) (isNew bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if tag.IsDivergent && now < e.quarantineEndsAt {
-		return false
-	}
 	key, bit := block{tag.Stream, uint64(tag.Number / blockSize)}, uint64(1)<<(tag.Number%blockSize)
 	bitmap, isCurrent := e.blocks[0][key]
 	if !isCurrent {

@@ -38,7 +38,7 @@ func TestEliminatorPassesEachRecentTagOnceAndNoTagTwice(t *testing.T) {
 		for _, maxAge := range []int{10, maxBlockCount / 4, len(sent)} {
 			age := random.IntN(min(maxAge, len(sent)))
 			tag := sent[len(sent)-1-age]
-			isAccepted := eliminator.AcceptTag(0, tag)
+			isAccepted := eliminator.AcceptTag(tag)
 			if isAccepted == isDelivered[tag] && (isAccepted || age < maxBlockCount/4) {
 				require.Failf(t, "wrong result", "tag %v at age %d: accepted is %t", tag, age, isAccepted)
 			}
@@ -51,20 +51,26 @@ func TestEliminatorPassesEachRecentTagOnceAndNoTagTwice(t *testing.T) {
 func TestEliminatorIsBounded(t *testing.T) {
 	var eliminator Eliminator
 	for stream := range uint64(3 * maxStreamCount) {
-		require.True(t, eliminator.AcceptTag(0, wire.SequenceTag{Stream: stream + 1}))
+		require.True(t, eliminator.AcceptTag(wire.SequenceTag{Stream: stream + 1}))
 	}
 	assert.LessOrEqual(t, len(eliminator.blocks[0])+len(eliminator.blocks[1]), 2*maxBlockCount)
 	assert.LessOrEqual(t, len(eliminator.floors[0])+len(eliminator.floors[1]), 2*maxStreamCount)
 }
 
-func TestQuarantineDropsOnlyDivergentCopies(t *testing.T) {
-	var eliminator Eliminator
-	eliminator.StartQuarantine(0)
-	divergent := wire.SequenceTag{Stream: 1, IsDivergent: true}
-	assert.True(t, eliminator.AcceptTag(0, wire.SequenceTag{}))
-	assert.True(t, eliminator.AcceptTag(0, wire.SequenceTag{Stream: 2}))
-	assert.False(t, eliminator.AcceptTag(MaxCopyLag-1, divergent))
-	assert.True(t, eliminator.AcceptTag(MaxCopyLag, divergent))
+func TestTwoEliminatorsPassAPacketOnceWhereverItsCopiesArrive(t *testing.T) {
+	var exclusive, quarantined Eliminator
+	// Bit i of pattern sends copy i to quarantined, and bit 2 swaps the order. Each copy arrives repeatedly.
+	for pattern := range uint8(8) {
+		tag, passedCount := wire.SequenceTag{Stream: wire.MaxStreamID, Number: uint32(pattern), IsDivergent: true}, 0
+		for _, copyNumber := range []uint8{0, 0, 1, 0, 1} {
+			copyNumber ^= pattern >> 2
+			if isQuarantined := pattern>>copyNumber&1 != 0; isQuarantined && quarantined.AcceptSecondArrival(tag, copyNumber) || !isQuarantined && exclusive.AcceptTag(tag) {
+				passedCount++
+			}
+		}
+		assert.Equal(t, 1, passedCount, "pattern %03b", pattern)
+		assert.Equal(t, pattern&3 != 3, quarantined.AcceptTag(tag), "pattern %03b after the quarantine", pattern)
+	}
 }
 
 func BenchmarkEliminateTwoCopies(b *testing.B) {
@@ -73,7 +79,7 @@ func BenchmarkEliminateTwoCopies(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		tag := sequencer.takeTag()
-		eliminator.AcceptTag(0, tag)
-		eliminator.AcceptTag(0, tag)
+		eliminator.AcceptTag(tag)
+		eliminator.AcceptTag(tag)
 	}
 }

@@ -80,7 +80,7 @@ const (
 	// TreatmentDiverted packets go to the standby PoP. The active one gets a second copy, so that
 	// it can end the diversion.
 	TreatmentDiverted
-	// TreatmentSecondCopy marks the second of two copies that an edge sends to different machines.
+	// TreatmentSecondCopy marks the second of two divergent copies, from an edge or to it.
 	// It is never hinted.
 	TreatmentSecondCopy
 

@@ -21,7 +21,7 @@ func (s PoPSet) Add(pop PoPID) PoPSet {
 // Contains reports whether pop is in the set.
 func (s PoPSet) Contains(pop PoPID) bool { return int(pop/8) < len(s) && s[pop/8]&(1<<(pop%8)) != 0 }
 
-const accessStatusSize = memberStatusSize + 16
+const accessStatusSize = memberStatusSize + 16 + edgeViewSize
 
 // AccessStatus is the value of a RecordStatus from a PoP to an edge.
 type AccessStatus struct {
@@ -29,6 +29,7 @@ type AccessStatus struct {
 	// SiteDigest changes with the site or its PoPs, and RoutesDigest with the tenant's prefixes.
 	SiteDigest   uint64
 	RoutesDigest uint64
+	Edges        EdgeView
 }
 
 // SelectDigest returns the digest of the assignment with or without the tenant's routes.
@@ -42,7 +43,7 @@ func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
 // Append appends the encoded status to buffer.
 func (s AccessStatus) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(s.append(buffer), s.SiteDigest)
-	return binary.BigEndian.AppendUint64(buffer, s.RoutesDigest)
+	return s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
 }
 
 // ParseAccessStatus decodes the value of a RecordStatus from a PoP to an edge.
@@ -54,6 +55,7 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 		MemberStatus: parseMemberStatus(value),
 		SiteDigest:   binary.BigEndian.Uint64(value[memberStatusSize:]),
 		RoutesDigest: binary.BigEndian.Uint64(value[memberStatusSize+8:]),
+		Edges:        parseEdgeView(value[memberStatusSize+16:]),
 	}, true
 }
 

@@ -41,19 +41,3 @@ type UplinkBitmap uint8
 
 // Contains reports whether the bit of index is set.
 func (b UplinkBitmap) Contains(index uint8) bool { return b>>index&1 != 0 }
-
-// EdgeStatus is the value of a RecordStatus from an edge, which sends it when an uplink has failed.
-type EdgeStatus struct {
-	WorkingUplinks UplinkBitmap
-}
-
-// Append appends the encoding of s to buffer.
-func (s EdgeStatus) Append(buffer []byte) []byte { return append(buffer, byte(s.WorkingUplinks)) }
-
-// ParseEdgeStatus is the inverse of Append.
-func ParseEdgeStatus(value []byte) (EdgeStatus, bool) {
-	if len(value) == 0 {
-		return EdgeStatus{}, false
-	}
-	return EdgeStatus{UplinkBitmap(value[0])}, true
-}

@@ -1795,6 +1795,8 @@ type TraceResponse struct {
 	Rule            *MatchedRule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
 	Class           string       `protobuf:"bytes,8,opt,name=class,proto3" json:"class,omitempty"`
 	DestinationSite string       `protobuf:"bytes,9,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
+	// The owner of the address, if destination_site is its backup site.
+	UnreachableSite string `protobuf:"bytes,30,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"`
 	// Empty unless the flow crosses the backbone.
 	Epoch string `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// One for each copy of a packet.
@@ -1906,6 +1908,13 @@ func (x *TraceResponse) GetClass() string {
 func (x *TraceResponse) GetDestinationSite() string {
 	if x != nil {
 		return x.DestinationSite
+	}
+	return ""
+}
+
+func (x *TraceResponse) GetUnreachableSite() string {
+	if x != nil {
+		return x.UnreachableSite
 	}
 	return ""
 }
@@ -2454,7 +2463,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x04dscp\x18\x05 \x01(\tR\x04dscp\x12\x1f\n" +
 	"\vsource_port\x18\x06 \x01(\rR\n" +
 	"sourcePort\x12)\n" +
-	"\x10destination_port\x18\a \x01(\rR\x0fdestinationPort\"\xb2\x05\n" +
+	"\x10destination_port\x18\a \x01(\rR\x0fdestinationPort\"\xdd\x05\n" +
 	"\rTraceResponse\x12/\n" +
 	"\x04flow\x18\x01 \x01(\v2\x1b.vasterline.v1.TraceRequestR\x04flow\x12>\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2$.vasterline.v1.TraceResponse.OutcomeR\aoutcome\x12 \n" +
@@ -2466,7 +2475,8 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\regress_member\x18\x15 \x01(\rH\x01R\fegressMember\x88\x01\x01\x12.\n" +
 	"\x04rule\x18\a \x01(\v2\x1a.vasterline.v1.MatchedRuleR\x04rule\x12\x14\n" +
 	"\x05class\x18\b \x01(\tR\x05class\x12)\n" +
-	"\x10destination_site\x18\t \x01(\tR\x0fdestinationSite\x12\x14\n" +
+	"\x10destination_site\x18\t \x01(\tR\x0fdestinationSite\x12)\n" +
+	"\x10unreachable_site\x18\x1e \x01(\tR\x0funreachableSite\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\tR\x05epoch\x122\n" +
 	"\x06routes\x18\v \x03(\v2\x1a.vasterline.v1.TracedRouteR\x06routes\"\x85\x01\n" +

@@ -1,0 +1,46 @@
+package edge
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/redundancy"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// takeoverQuarantine starts when the other edge has heard of a claim. Its own quarantine starts after drainDuration.
+const takeoverQuarantine = drainDuration + redundancy.MaxCopyLag
+
+// quarantine is the time in which another process, the site's other edge or an earlier run of this one, may
+// deliver the first copy of a divergent packet. This edge then delivers only a packet of which it has both
+// copies. At most one process of a site is outside its quarantine, so PoPs may disagree on the active edge.
+type quarantine struct{ startsAt, endsAt time.Duration }
+
+// acceptPacket reports whether record is the copy of its packet that the site gets.
+func (r *receiver) acceptPacket(record *wire.AccessPacket) bool {
+	if !record.Tag.IsDivergent || r.Now() < r.quarantine.startsAt || r.Now() >= r.quarantine.endsAt {
+		return r.eliminator.AcceptTag(record.Tag)
+	}
+	var copyNumber uint8
+	if record.Treatment&wire.TreatmentSecondCopy != 0 {
+		copyNumber = 1
+	}
+	return r.eliminator.AcceptSecondArrival(record.Tag, copyNumber)
+}
+
+func (r *receiver) updateQuarantine(view wire.EdgeView, isActive bool) {
+	current, isNewClaim := &r.quarantine, r.takeover.claim != view.Claim
+	switch hasEnded := r.Now() >= current.endsAt; {
+	case !view.HasTwoEdges:
+		current.endsAt = min(current.endsAt, r.Now()+redundancy.MaxCopyLag)
+	case isNewClaim:
+		*current = quarantine{r.Now(), link.Never}
+	case hasEnded && !isActive:
+		*current = quarantine{r.Now() + drainDuration, link.Never}
+	case hasEnded:
+	case isActive && r.isClaimKnown():
+		current.endsAt = min(current.endsAt, r.Now()+takeoverQuarantine)
+	default:
+		current.endsAt = link.Never
+	}
+}

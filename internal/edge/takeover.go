@@ -1,0 +1,180 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/feature"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// The two edges of a site talk only through their PoPs, which deliver to the edge with the latest
+// wire.EdgeClaim. Both always forward what they get, in either direction. See docs/site-redundancy.md.
+
+const (
+	statusRetryInterval = 250 * time.Millisecond
+	// minClaimInterval slows two edges that each hear that the other is absent.
+	minClaimInterval = time.Second
+	// handoverTimeout covers a health check of keepalived and the election after it.
+	handoverTimeout, handoverPollInterval = 5 * time.Second, 20 * time.Millisecond
+	// drainDuration lets the packets arrive that were sent to an edge before it was superseded.
+	drainDuration = time.Second
+)
+
+// roleState is what the receiver shares with other goroutines.
+type roleState struct {
+	isElected, isStopping  atomic.Bool
+	isActive, hasSuccessor atomic.Bool
+	quarantineEndsAt       atomic.Int64
+}
+
+// takeover is the receiver's state of the claims.
+type takeover struct {
+	role  wire.EdgeRole
+	claim wire.EdgeClaim
+	// isNewlyElected wins against an edge that was elected earlier, and may have lost power since.
+	isNewlyElected      bool
+	claimedAt, updateAt time.Duration
+}
+
+// SetElected says whether the host holds the site's virtual address. It needs Options.HasElection.
+func (n *Node) SetElected(isElected bool) {
+	n.role.isElected.Store(isElected)
+	n.conn.Wake()
+}
+
+// IsActive reports whether the PoPs are asked to deliver the site's packets to this edge.
+func (n *Node) IsActive() bool { return n.role.isActive.Load() }
+
+// HandOver moves the site's traffic to its other edge, and returns when this one can stop without losing
+// a packet. It makes the node unready for good. Without another edge it does nothing.
+func (n *Node) HandOver(ctx context.Context) {
+	if !n.role.hasSuccessor.Load() {
+		return
+	}
+	n.options.Logger.Info("handing over to the site's other edge")
+	if n.IsActive() { // With both edges in quarantine, neither would deliver a packet of which each gets one copy.
+		_ = ctxtime.Sleep(ctx, min(time.Duration(n.role.quarantineEndsAt.Load())-n.mesh.Now(), takeoverQuarantine)) // The loop below ends with ctx.
+	}
+	n.role.isStopping.Store(true)
+	n.conn.Wake()
+	for startTime := time.Now(); (n.IsActive() || n.role.isElected.Load()) && ctxtime.Sleep(ctx, handoverPollInterval) == nil; {
+		if time.Since(startTime) > handoverTimeout {
+			n.options.Logger.Warn("the handover timed out", "is_active", n.IsActive(), "holds_virtual_address", n.role.isElected.Load())
+			return
+		}
+	}
+	_ = ctxtime.Sleep(ctx, drainDuration) // The node stops either way.
+}
+
+func (n *Node) getRole() wire.EdgeRole {
+	switch {
+	case n.role.isStopping.Load():
+		return wire.EdgeStopping
+	case !n.options.HasElection:
+		return wire.EdgeAvailable
+	case n.role.isElected.Load():
+		return wire.EdgeElected
+	}
+	return wire.EdgeUnelected
+}
+
+func (p *popLink) hasCurrentView() bool { return p.statusAt != 0 && p.workingUplinks != 0 }
+
+// updateTakeover returns when to call it again. A change of a link or of a PoP's view must reset updateAt.
+func (r *receiver) updateTakeover() time.Duration {
+	state := &r.takeover
+	if role := r.node.getRole(); role != state.role {
+		state.role, state.isNewlyElected = role, role == wire.EdgeElected
+	} else if r.Now() < state.updateAt {
+		return state.updateAt
+	}
+	state.updateAt = link.Never
+	view, hasView := r.mergeViews()
+	isActive := hasView && r.updateClaim(view)
+	if r.node.role.isActive.Swap(isActive) != isActive && view.HasTwoEdges {
+		r.node.options.Logger.Info("the site's active edge changed", "is_this_edge", isActive)
+	}
+	if r.node.role.hasSuccessor.Store(view.OtherRole > wire.EdgeStopping); !hasView {
+		return state.updateAt
+	}
+	r.updateQuarantine(view, isActive)
+	r.node.role.quarantineEndsAt.Store(int64(r.quarantine.endsAt))
+	for _, recipient := range r.pops {
+		if !recipient.hasCurrentView() || recipient.view.Claim == state.claim && recipient.view.OwnRole == state.role {
+			continue
+		}
+		if sent := recipient.sentStatus; sent.Claim != state.claim || sent.Role != state.role || r.Now() >= recipient.statusRetryAt {
+			r.sendStatus(recipient)
+		}
+		state.updateAt = min(state.updateAt, recipient.statusRetryAt)
+	}
+	return state.updateAt
+}
+
+// mergeViews takes the other edge's role only from the members that carry the site's traffic, because an
+// idle link does not show that an edge has failed.
+func (r *receiver) mergeViews() (merged wire.EdgeView, hasView bool) {
+	merged.Claim = r.takeover.claim
+	for _, source := range r.pops {
+		if !source.hasCurrentView() {
+			continue
+		}
+		if source.view.Claim.IsAfter(merged.Claim) {
+			merged.Claim = source.view.Claim
+		}
+		merged.Index, merged.HasTwoEdges = source.view.Index, merged.HasTwoEdges || source.view.HasTwoEdges
+		if r.isHome(source) {
+			merged.OtherRole, hasView = max(merged.OtherRole, source.view.OtherRole), true
+		}
+	}
+	return merged, hasView
+}
+
+// updateClaim supersedes the claim of view if this edge should be active, and reports whether it is.
+func (r *receiver) updateClaim(view wire.EdgeView) (isActive bool) {
+	state := &r.takeover
+	isNewlyElected := state.isNewlyElected
+	state.claim, state.isNewlyElected = view.Claim, false
+	switch {
+	case view.Claim != 0 && view.Claim.GetEdgeIndex() == view.Index:
+		return true
+	case isNewlyElected:
+	case state.role < view.OtherRole || state.role == view.OtherRole && view.Claim != 0:
+		return false
+	case r.Now() < state.claimedAt+minClaimInterval:
+		state.updateAt = state.claimedAt + minClaimInterval
+		return false
+	}
+	state.claim, state.claimedAt = view.Claim.Supersede(view.Index), r.Now()
+	return true
+}
+
+// isClaimKnown reports whether the other edge, if it runs, has heard of this one's claim: a PoP with the
+// claim reaches it, or every PoP has the claim.
+func (r *receiver) isClaimKnown() bool {
+	hasClaim := func(p *popLink) bool { return p.hasCurrentView() && p.view.Claim == r.takeover.claim }
+	isAtEveryPoP := true
+	for _, current := range r.pops {
+		isAtEveryPoP = isAtEveryPoP && slices.ContainsFunc(r.pops, func(p *popLink) bool { return p.id == current.id && hasClaim(p) })
+		if current.hasCurrentView() && !hasClaim(current) {
+			return false
+		}
+	}
+	return isAtEveryPoP || slices.ContainsFunc(r.pops, func(p *popLink) bool { return hasClaim(p) && p.view.OtherRole != wire.EdgeAbsent })
+}
+
+// sendStatus sets the time of its retry, which is due unless the PoP's view has acknowledged it by then.
+func (r *receiver) sendStatus(recipient *popLink) {
+	recipient.sentStatus = wire.EdgeStatus{
+		WorkingUplinks: recipient.workingUplinks, Role: r.takeover.role, Claim: r.takeover.claim,
+		Version: feature.Version, IsOutdated: r.node.GetAssignmentError() != nil,
+	}
+	path, _ := recipient.getPeer().MeasureSelectedPath()
+	recipient.statusRetryAt = r.Now() + path.RoundTrip + statusRetryInterval
+	r.SendControl(recipient.getPeer(), wire.RecordStatus, recipient.sentStatus.Append(nil))
+}

@@ -1,0 +1,106 @@
+package pop
+
+import (
+	"cmp"
+
+	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// edgeReport is the last status of the run of an edge that has bootID.
+type edgeReport struct {
+	wire.EdgeStatus
+	bootID uint32
+}
+
+// getRole returns wire.EdgeAbsent unless the edge has reported and is reachable. e may be nil.
+func (e *attachedEdge) getRole() wire.EdgeRole {
+	if e == nil || e.GetWorkingUplinks() == 0 || e.report.Load() == nil {
+		return wire.EdgeAbsent
+	}
+	return e.report.Load().Role
+}
+
+// selectActiveEdge adopts claim if it is the latest. A node follows the claim even to an edge that it does
+// not reach, because the site's other PoP may.
+func (n *Node) selectActiveEdge(site *attachedSite, claim wire.EdgeClaim) (isNewClaim bool) {
+	edges := &site.edges
+	edges.mutex.Lock()
+	defer edges.mutex.Unlock()
+	if isNewClaim = claim.IsAfter(edges.claim); isNewClaim {
+		edges.claim = claim
+	}
+	index, previous := edges.claim.GetEdgeIndex(), edges.active.Load()
+	if active := cmp.Or(edges.byIndex[index].Load(), edges.byIndex[1-index].Load(), previous); active != previous {
+		if edges.active.Store(active); previous != nil {
+			n.tracker.AdvanceGeneration()
+		}
+	}
+	return isNewClaim
+}
+
+// handleEdgeStatus also checks the uplinks that the edge has lost, before a packet is lost on them.
+func (w *worker) handleEdgeStatus(site *attachedSite, sender *mesh.Peer, value []byte) drop.Reason {
+	status, ok := wire.ParseEdgeStatus(value)
+	edge, keys := site.edges.findEdge(sender), sender.CurrentSession()
+	switch {
+	case !ok:
+		return drop.Malformed
+	case edge == nil || keys == nil:
+		return drop.UnknownSession
+	}
+	edge.report.Store(&edgeReport{status, keys.Remote.BootID})
+	edge.CheckUplinks(^status.WorkingUplinks)
+	if other := site.edges.byIndex[1-edge.index].Load(); w.node.selectActiveEdge(site, status.Claim) && other != nil {
+		w.sendPeerStatus(site, other.GetBestPeer())
+		other.CheckUplinks(^wire.UplinkBitmap(0)) // The sender must learn whether the other edge can have heard that.
+	}
+	if !w.announceRoles(site) {
+		w.sendPeerStatus(site, sender)
+	}
+	return drop.None
+}
+
+// announceRoles tells the two edges of a site each other's role, if one has changed.
+func (w *worker) announceRoles(site *attachedSite) (hasChanged bool) {
+	edges := &site.edges
+	if !edges.hasTwoKeys.Load() {
+		return false
+	}
+	edges.mutex.Lock()
+	roles := [...]wire.EdgeRole{edges.byIndex[0].Load().getRole(), edges.byIndex[1].Load().getRole()}
+	hasChanged, edges.announcedRoles = roles != edges.announcedRoles, roles
+	edges.mutex.Unlock()
+	if hasChanged {
+		w.config = w.node.snapshot.Load()
+		w.sendAccessStatus(site)
+	}
+	return hasChanged
+}
+
+// buildView omits the role that an earlier run of the recipient has reported, so that the new run reports too.
+func (s *siteEdges) buildView(recipient *mesh.Peer) wire.EdgeView {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view := wire.EdgeView{Claim: s.claim, HasTwoEdges: s.hasTwoKeys.Load()}
+	if edge := s.findEdge(recipient); edge != nil {
+		view.Index, view.OtherRole = edge.index, s.byIndex[1-edge.index].Load().getRole()
+		if report, keys := edge.report.Load(), recipient.CurrentSession(); report != nil && keys != nil && report.bootID == keys.Remote.BootID {
+			view.OwnRole = report.Role
+		}
+	}
+	return view
+}
+
+// acceptCopy reports whether to send a copy of a packet to the site.
+func (s *attachedSite) acceptCopy(tag wire.SequenceTag, copyNumber uint8) bool {
+	switch {
+	case !tag.IsDivergent:
+	case !s.hasEdge() && copyNumber != 0: // A router eliminates nothing, and another PoP may be handing it copy 0.
+		return false
+	case s.edges.hasTwoKeys.Load(): // An edge that has just taken over needs both copies.
+		return s.delivered.AcceptCopy(tag, copyNumber)
+	}
+	return s.delivered.AcceptTag(tag)
+}
