@@ -34,6 +34,7 @@ type handshaker struct {
 	relayed        chan relayedMessage
 	sourceSeed     maphash.Seed
 	queuedBySource []atomic.Int32
+	firstNeighbor  atomic.Pointer[Peer]
 	refusals       scheduler.Account
 	refusalLog     rate.Sometimes
 }
@@ -133,7 +134,7 @@ func (h *handshaker) enqueueResponse(datagram []byte) drop.Reason {
 
 func (h *handshaker) readResponse(peer *Peer, index uint32, response []byte) drop.Reason {
 	peer.mutex.Lock()
-	pending := peer.initiation
+	pending, isLocal := peer.initiation, peer.isLocal
 	peer.mutex.Unlock()
 	if pending.handshake == nil || pending.index != index {
 		return drop.None
@@ -141,6 +142,9 @@ func (h *handshaker) readResponse(peer *Peer, index uint32, response []byte) dro
 	keys, err := pending.handshake.ReadResponse(response)
 	if err != nil {
 		return drop.Forged
+	}
+	if peer.role == RoleNeighbor && !isLocal {
+		defer h.recordFirstNeighbor(peer, pending.attemptCount)
 	}
 	defer h.node.pollSoon(peer)
 	peer.mutex.Lock()
@@ -195,7 +199,9 @@ func (h *handshaker) answerInitiation(message string, source Address) drop.Reaso
 	h.node.countReply()
 	if source.Remote.IsValid() {
 		h.sendMessage(answered.response, source)
-	} else if answered.peer.role == RoleNeighbor && trySend(h.relayed, relayedMessage{answered.peer, answered.response}) {
+	}
+	needsRelay := !source.Remote.IsValid() || answered.isResponseLost(h.node.Now())
+	if needsRelay && answered.peer.role == RoleNeighbor && trySend(h.relayed, relayedMessage{answered.peer, answered.response}) {
 		h.node.options.Conns[0].Wake()
 	}
 	return drop.None

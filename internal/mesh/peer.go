@@ -81,6 +81,7 @@ type Peer struct {
 
 	mutex       sync.Mutex
 	name        string
+	isLocal bool
 	link        *link.Link
 	addresses   [wire.MaxProviders]Address
 	qualities   [wire.MaxProviders]link.Quality
@@ -97,7 +98,7 @@ type Peer struct {
 // Configure replaces the paths to the peer. Paths that remain keep their measurements.
 func (p *Peer) Configure(config *PeerConfig) {
 	p.mutex.Lock()
-	p.name = config.Name
+	p.name, p.isLocal = config.Name, config.Profile.IsLocal
 	p.link.SetProfile(config.Profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	if p.role != RoleSite {

@@ -83,7 +83,7 @@ func (w *worker) listControlRoutes(pop wire.PoPID) []wire.SegmentList {
 		return nil
 	}
 	w.controlRoutes = w.node.tracker.AppendControlRoutes(w.Now(), w.controlRoutes[:0], table, pop, class.ID)
-	return w.controlRoutes
+	return w.appendStartupRoute(w.controlRoutes, pop)
 }
 
 func (w *worker) sendDueProbes() {
@@ -141,25 +141,6 @@ func (w *worker) sealMessage(stamp *wire.Stamp, message wire.Message, data ...by
 		copy(payload, w.scratch)
 		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))
 		w.EndSealedRecord(keys)
-	}
-}
-
-// RelayDatagram implements mesh.BackboneHandler.
-func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
-	w.config = w.node.snapshot.Load()
-	recipient := peer.Owner.(*memberLink)
-	if recipient.pop == &w.node.siblings {
-		return
-	}
-	for _, segments := range w.listControlRoutes(recipient.pop.id) {
-		if segments.Len() == 2 {
-			continue
-		}
-		stamp := wire.Stamp{Segments: segments, Kind: wire.PayloadDatagram, Service: wire.ServiceExpedited, EgressMember: recipient.index}
-		if header, payload, _ := w.beginRouted(&stamp, len(datagram)); header != nil {
-			copy(payload, datagram)
-			w.EndRecord()
-		}
 	}
 }
 

@@ -111,19 +111,22 @@ func (w *worker) handleConfigMessage(sender *memberLink, reverse wire.SegmentLis
 	return drop.None
 }
 
-// sendConfigMessage sends on the best route to the last PoP of fallback, or on fallback if none is
-// known to work. A retry takes all of them.
+// sendConfigMessage sends on the best route to the last PoP of fallback. If none is known to work, and for
+// a retry, it also uses fallback and the direct path.
 func (w *worker) sendConfigMessage(recipient *memberLink, fallback wire.SegmentList, isRetry bool, message wire.Message, data []byte) {
 	if recipient.pop == &w.node.siblings {
 		w.sendSiteMessage(recipient.peer, message, data)
 		return
 	}
 	routes := w.listControlRoutes(fallback.Egress())
-	if !slices.ContainsFunc(routes, func(own wire.SegmentList) bool { return own.RemoveProviders() == fallback }) {
-		routes = append(routes, fallback)
-	}
-	if !isRetry {
+	if len(routes) > 0 && !isRetry {
 		routes = routes[:1]
+	} else {
+		for _, untested := range []wire.SegmentList{fallback, wire.NewSegmentList(w.node.id, fallback.Egress())} {
+			if !slices.ContainsFunc(routes, func(listed wire.SegmentList) bool { return listed.RemoveProviders() == untested }) {
+				routes = append(routes, untested)
+			}
+		}
 	}
 	for _, segments := range routes {
 		w.sendMessage(scheduler.Transfer, &wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: wire.ServiceStandard, EgressMember: recipient.index}, message, data...)

@@ -43,6 +43,10 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 	if nextLink == nil {
 		return drop.UnknownPoP
 	}
+	if payload := value[len(header):]; isResponseAtLastHop(header, payload) { // Its recipient may have no session yet.
+		w.SendResponse(nextLink.peer, payload)
+		return drop.None
+	}
 	hop := w.selectHop(nextLink, header)
 	if !w.admitsPacket(nextLink, header, hop) {
 		return drop.UtilizationLimit

@@ -215,3 +215,31 @@ func TestConfigSpreadsOverTheOverlay(t *testing.T) {
 		})
 	}
 }
+
+// PoP 0 sends only to PoPs 1 to receiverCount, and hears only the others.
+func TestPoPWithOnlyOneWayPathsCatchesUpAfterRestart(t *testing.T) {
+	for _, test := range []struct {
+		popCount, receiverCount int
+		downtime                time.Duration
+	}{{3, 1, 4 * time.Second}, {3, 1, 300 * time.Millisecond}, {8, 1, 4 * time.Second}, {8, 4, 2 * time.Second}, {8, 6, 20 * time.Second}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 1211, popCount: test.popCount}, func(b *backbone) {
+				call := b.startCallWithinFirstPoP()
+				b.keepOnlyPaths(func(from, to int) bool {
+					return (from != 0 || to <= test.receiverCount) && (to != 0 || from > test.receiverCount)
+				})
+				b.partitionAllExcept(2)
+				b.pops[0].stop()
+				start := time.Now()
+				b.publishUpdate(restrictions["deny rule"](b))
+				time.Sleep(test.downtime)
+				b.startPoP(0)
+				b.assertConfigSpreads(time.Now())
+				time.Sleep(stableTime)
+				b.assertNoDeliveryAfter(call, start)
+				assert.True(b.t, b.pops[0].node.IsReady())
+			})
+		})
+	}
+}
