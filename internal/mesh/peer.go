@@ -81,7 +81,7 @@ type Peer struct {
 
 	mutex       sync.Mutex
 	name        string
-	isLocal bool
+	isLocal     bool
 	link        *link.Link
 	addresses   [wire.MaxProviders]Address
 	qualities   [wire.MaxProviders]link.Quality
