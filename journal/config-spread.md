@@ -71,7 +71,17 @@ after partitions of 0.5 to 9 s, with a 200 ms round trip:
 | A dial without any answer ends after 1.35 s (one run) | 1.3 s | 2.4 s |
 | And the leader sends a message when reports resume (60 runs) | under 1.7 s | 1.8 s |
 
-## Not solved
+Together these cut the outage of the shortened seed 88110 from 2.3 s to 1.4 s.
 
-A PoP that restarts while none of its direct links works in both directions gets no session, because the last hop of a relayed handshake
-needs one. It cannot pull, and opens its gate after 1.75 s. A fix needs relaying through PoPs that are not known to reach it.
+## A restart with only one-way paths
+
+A PoP that restarted while none of its direct links worked in both directions got no session, because the last hop of a relayed response
+needed one. It opened its gate after 1.75 s and ignored a deny rule indefinitely. The fix has three steps:
+
+1. A retransmitted initiation shows that the response was lost. It is then also relayed through up to 8 PoPs, untested, and the last hop sends it without a session.
+2. The first neighbor that answers must have been reached directly, so the restarted PoP relays through it until acknowledgements arrive.
+3. It repeats its other initiations at once, instead of after their backoff.
+
+Five topologies then had the revision after 0.77 to 1.71 s, too close to the timeout. A trace showed a wait for the scheduled probe that confirms
+a relayed handshake. Sending that at once gave 0.62 to 1.41 s. A retransmission tries at most 32 PoPs, so if only one of 119 reaches the
+restarted PoP, the search can still outlast the gate.

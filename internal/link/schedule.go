@@ -42,6 +42,10 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	if l.profile.ProbeInterval == 0 {
 		return
 	}
+	// The peer uses a new session only after its first datagram, which may have to be relayed.
+	if l.profile.Backbone && current == l.paths[0] && current.nextProbeAt == Never && l.admitProbes(now, scheduler.Liveness, 1) {
+		actions.Relayed.DatagramCount = 1
+	}
 	isDue, nextSlot := now >= current.nextProbeAt, l.getNextSlot(now, current, l.profile.ProbeInterval)
 	if skipped := l.getProbeInterval(now) - l.profile.ProbeInterval; isDue || current.nextProbeAt > nextSlot+l.profile.ProbeInterval {
 		if current.nextProbeAt = nextSlot + skipped; skipped > 0 {
