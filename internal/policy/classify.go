@@ -2,6 +2,7 @@ package policy
 
 import (
 	"net/netip"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
@@ -70,6 +71,12 @@ func (t *Table) FindBackup(sourceID wire.SiteID, flow *ippacket.Flow) *Site {
 		return nil
 	}
 	return backup
+}
+
+// HasBackup reports whether any prefix of site has a backup site.
+func (t *Table) HasBackup(site *Site) bool {
+	backups := t.tenants.get(site.Tenant).backups
+	return len(backups) > 0 && slices.ContainsFunc(site.Prefixes, func(prefix netip.Prefix) bool { return backups[prefix] != nil })
 }
 
 // findBackup returns the backup site of the longest prefix that contains address, or nil.

@@ -1,10 +1,37 @@
 package pop
 
 import (
+	"slices"
+	"time"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/wire"
 )
+
+// ownerProbeInterval is the time between a PoP's probes of an edge whose site has a backup. Traffic alone
+// would find the failure at one PoP after the other (journal/backup-sites.md).
+const ownerProbeInterval = 400 * time.Millisecond
+
+// configureAccessLink configures the link to one uplink of an edge of site.
+func (s *snapshot) configureAccessLink(peer *mesh.Peer, site *policy.Site) {
+	config := s.ports
+	if s.policy.HasBackup(site) && !peer.Uplink().IsMetered {
+		config.Profile.ProbeInterval = ownerProbeInterval * time.Duration(config.Providers.Len())
+	}
+	peer.Configure(&config)
+}
+
+// changesBackupSites reports whether update may give a backup to a site that it does not contain, or take one.
+func changesBackupSites(previous *policy.Table, update *vasterlinev1.ConfigUpdate) bool {
+	return slices.ContainsFunc(slices.Concat(update.GetDeleted(), update.GetPut()), func(object *vasterlinev1.Object) bool {
+		before := previous.Site(wire.SiteID(object.GetSite().GetId()))
+		return len(object.GetSite().GetBackupPrefixes()) > 0 || before != nil && len(before.BackupPrefixes) > 0
+	})
+}
 
 // hasFailed is true for a fault and for the zero value, but not for a doubt: a stall must not move a
 // connection to a site that knows nothing of it.

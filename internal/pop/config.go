@@ -81,6 +81,8 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 
 	if hasNewTopology {
 		n.refreshBackbone()
+	}
+	if hasNewTopology || changesBackupSites(previous.policy, update) {
 		for attached := range n.sites.all {
 			n.refreshSite(&next, attached)
 		}

@@ -104,7 +104,7 @@ func (n *Node) admitUplink(publicKey session.PublicKey, uplink wire.Uplink) *mes
 	if isNew {
 		n.attachSite(attached, site)
 	}
-	peer.Configure(&current.ports)
+	current.configureAccessLink(peer, site)
 	return peer
 }
 

@@ -110,7 +110,7 @@ func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
 		n.detachRevoked(attached, site)
 		attached.configureRates(site)
 		for peer := range attached.allPeers {
-			peer.Configure(&current.ports)
+			current.configureAccessLink(peer, site)
 		}
 	}
 }
