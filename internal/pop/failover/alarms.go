@@ -22,10 +22,7 @@ const (
 // alarms extends one link's failure to the routes that may share its cause, so that traffic does not
 // try them in turn.
 type alarms struct {
-	// doubtedUntil holds until when each new route with a PoP starts as unconfirmed. All routes contain
-	// the ingress, so its own entry stands for a shared risk.
-	doubtedUntil map[wire.PoPID]time.Duration
-	lastAlarmAt  time.Duration
+	lastAlarmAt time.Duration
 	// symptoms are the latest two at different PoPs, newest first.
 	symptoms [2]struct {
 		pop wire.PoPID
@@ -98,14 +95,14 @@ func (t *Tracker) correlateSymptom(now time.Duration, pop wire.PoPID) {
 	switch {
 	case now-min(symptoms[1].at, t.alarms.lastAlarmAt) > correlationWindow:
 	case t.hasSharedRisk(now): // The routes that have answered since it began stay confirmed.
-		t.alarms.doubtedUntil[t.self] = now + doubtDuration
+		t.getPoP(t.self).doubtedUntil = now + doubtDuration
 	default:
 		t.doubtPoP(now, t.self)
 		t.invalidateChoices()
 	}
 }
 
-func (t *Tracker) hasSharedRisk(now time.Duration) bool { return now < t.alarms.doubtedUntil[t.self] }
+func (t *Tracker) hasSharedRisk(now time.Duration) bool { return now < t.getPoP(t.self).doubtedUntil }
 
 // HandleUndrain makes each route with pop pass a probe. pop may have just restarted, and each of its
 // neighbors replaces the lost session at a different time. Of the calls for the revision and for the
@@ -113,14 +110,14 @@ func (t *Tracker) hasSharedRisk(now time.Duration) bool { return now < t.alarms.
 func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if pop != t.self && now >= t.alarms.doubtedUntil[pop] {
+	if pop != t.self && now >= t.getPoP(pop).doubtedUntil {
 		t.doubtPoP(now, pop)
 	}
 }
 
 // doubtPoP sends no probes. Select does, for the routes that traffic would take.
 func (t *Tracker) doubtPoP(now time.Duration, pop wire.PoPID) {
-	t.alarms.doubtedUntil[pop] = now + doubtDuration
+	t.getPoP(pop).doubtedUntil = now + doubtDuration
 	for _, route := range t.routes {
 		if route.ContainsPoP(pop) && (pop != t.self || getAge(&route.lastUsedAt, now) > busyDuration) &&
 			t.lowerGrade(now, route, Grade{health.NoFault, health.Unconfirmed}) {
@@ -131,9 +128,9 @@ func (t *Tracker) doubtPoP(now time.Duration, pop wire.PoPID) {
 
 // gradeNewRoute returns the grade of a route that has not been probed.
 func (t *Tracker) gradeNewRoute(now time.Duration, pops wire.SegmentList) Grade {
-	isDoubted := func(segment wire.Segment) bool { return now < t.alarms.doubtedUntil[segment.PoP()] }
+	isDoubted := func(segment wire.Segment) bool { return now < t.getPoP(segment.PoP()).doubtedUntil }
 	// Without a direct link, nothing but a probe shows that the egress still holds the session.
-	if t.neighbors[pops.Egress()].Fault.State() == health.Down || slices.ContainsFunc(pops[:pops.Len()], isDoubted) {
+	if t.getPoP(pops.Egress()).link.Fault.State() == health.Down || slices.ContainsFunc(pops[:pops.Len()], isDoubted) {
 		return Grade{health.NoFault, health.Unconfirmed}
 	}
 	return NewGrade(health.NoFault)

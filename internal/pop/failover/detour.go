@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -11,6 +12,7 @@ import (
 // backups are dead and about a third of the detours work, but no PoP knows which for over a second. So
 // the ingress tries several at a time until one answers (journal/cable-cut.md).
 const (
+	detourLength = 3
 	// DetoursPerRound and roundInterval try 120 detours in 0.6 s, with each packet of a call starting a round.
 	DetoursPerRound = 4
 	roundInterval   = 15 * time.Millisecond
@@ -35,18 +37,14 @@ func (t *Tracker) SearchDetours(now time.Duration, choice *Choice) (_ DetourRoun
 	egress, transits := choice.Routes[0].Planned.Segments.Egress(), choice.Table.TransitPoPs
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	search := t.searches[egress]
-	if search == nil {
-		search = &detourSearch{index: int(t.self) + int(egress)}
-		t.searches[egress] = search
-	}
+	search := &t.getPoP(egress).search
 	if now-search.startedAt < roundInterval {
 		return search.round, false
 	}
 	search.round, search.startedAt = DetourRound{}, now
 	for foundCount, remaining := 0, len(transits); foundCount < DetoursPerRound && remaining > 0; remaining-- {
 		search.index = (search.index + transitStride) % len(transits)
-		transit := transits[search.index]
+		transit := transits[(search.index+int(t.self)+int(egress))%len(transits)]
 		if list := wire.NewSegmentList(t.self, transit, egress); transit != egress && t.gradeLinks(list).IsWorking() {
 			search.round[foundCount] = ProbeRequest{wire.Probe{ID: detourProbeFlag | uint32(transit), SendTime: wire.NewTimestamp(now)}, list, egress}
 			foundCount++
@@ -58,31 +56,33 @@ func (t *Tracker) SearchDetours(now time.Duration, choice *Choice) (_ DetourRoun
 // getDetourTarget returns nil unless a search may have sent a probe with probeID.
 func (t *Tracker) getDetourTarget(now time.Duration, probeID uint32, egress wire.PoPID) *Target {
 	transit := wire.PoPID(probeID)
-	if _, isKnown := t.neighbors[transit]; !isKnown || t.searches[egress] == nil {
+	if transit == 0 || int(transit) >= len(t.pops) || t.getPoP(egress).search.startedAt == 0 {
 		return nil
 	}
 	return t.ensureRouteTarget(now, wire.NewSegmentList(t.self, transit, egress))
 }
 
 // findDetour returns the detour that has answered fastest, or else the one through the nearest PoP.
-func (s *selector) findDetour() (best wire.SegmentList, ok bool) {
+func (s *selector) findDetour() (_ wire.SegmentList, ok bool) {
+	var best wire.PoPID
 	var bestReason health.Reason
 	var bestRoundTrip time.Duration
-	for _, transit := range s.table.TransitPoPs {
-		neighbor := s.neighbors[transit]
-		if transit == s.entry.Egress || neighbor.Reason() != health.NoFault || !s.reachable[transit].Contains(s.entry.Egress) {
+	egress := s.entry.Egress
+	newReason, detours := s.gradeNewRoute(s.now, wire.NewSegmentList(s.self, egress)).Reason(), s.getPoP(egress).detours
+	for _, id := range s.table.TransitPoPs {
+		transit := s.getPoP(id)
+		if id == egress || transit.link.Reason() != health.NoFault || !transit.reachable.Contains(egress) {
 			continue
 		}
-		list := wire.NewSegmentList(s.self, transit, s.entry.Egress)
-		reason, roundTrip := s.gradeNewRoute(s.now, list).Reason(), activeProbeInterval+min(neighbor.RoundTrip, activeProbeInterval)
-		if known := s.routes[list]; known != nil {
-			if reason = known.Grade().Reason(); known.roundTrip != 0 {
-				roundTrip = known.roundTrip
-			}
+		reason, roundTrip := newReason, activeProbeInterval+min(transit.link.RoundTrip, activeProbeInterval)
+		if known := detours[id]; known != nil {
+			reason, roundTrip = known.Grade().Reason(), cmp.Or(known.roundTrip, roundTrip)
+		} else if s.now < transit.doubtedUntil {
+			reason = health.Unconfirmed
 		}
 		if reason.State() > health.Down && (reason > bestReason || reason == bestReason && roundTrip < bestRoundTrip) {
-			best, bestReason, bestRoundTrip = list, reason, roundTrip
+			best, bestReason, bestRoundTrip = id, reason, roundTrip
 		}
 	}
-	return best, best.Len() > 0
+	return wire.NewSegmentList(s.self, best, egress), best != 0
 }

@@ -172,6 +172,9 @@ func (s *selector) getRouteTarget(pops wire.SegmentList) *Target {
 func (t *Tracker) ensureRouteTarget(now time.Duration, pops wire.SegmentList) *Target {
 	if t.routes[pops] == nil {
 		t.routes[pops] = t.addTarget(now, ProbeRequest{Segments: pops, Egress: pops.Egress()}, t.gradeNewRoute(now, pops))
+		if pops.Len() == detourLength {
+			t.getPoP(pops.Egress()).detours[pops[1].PoP()] = t.routes[pops]
+		}
 	}
 	return t.routes[pops]
 }
@@ -208,12 +211,9 @@ func findEntry(table *route.Table, egress wire.PoPID, classes []wire.ClassID) *r
 
 // gradeLinks grades list by the direct link and the reachable sets alone.
 func (t *Tracker) gradeLinks(list wire.SegmentList) Grade {
-	grade := NewGrade(health.TimedOut)
-	if neighbor, isKnown := t.neighbors[list[1].PoP()]; isKnown {
-		grade = neighbor.Grade
-	}
+	grade := t.getPoP(list[1].PoP()).link.Grade
 	for index := 2; index < list.Len(); index++ {
-		if reachable, isKnown := t.reachable[list[index-1].PoP()]; isKnown && !reachable.Contains(list[index].PoP()) {
+		if reachable := t.getPoP(list[index-1].PoP()).reachable; reachable != nil && !reachable.Contains(list[index].PoP()) {
 			grade.Fault = min(grade.Fault, health.LinkDown)
 		}
 	}

@@ -98,7 +98,10 @@ func (t *Tracker) removeTarget(removed *Target) {
 	if removed.isSite() {
 		t.storeSiteTarget(siteKey{removed.request.Probe.Site, removed.request.Egress}, nil)
 	} else {
-		delete(t.routes, removed.request.Segments)
+		pops := removed.request.Segments
+		if delete(t.routes, pops); pops.Len() == detourLength {
+			delete(t.getPoP(pops.Egress()).detours, pops[1].PoP())
+		}
 	}
 }
 

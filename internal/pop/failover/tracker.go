@@ -64,10 +64,29 @@ type Tracker struct {
 	pending   map[*Target]struct{}
 	cleanupAt time.Duration
 
-	neighbors map[wire.PoPID]Neighbor
-	reachable map[wire.PoPID]wire.PoPSet
-	alarms    alarms
-	searches  map[wire.PoPID]*detourSearch
+	// pops is indexed by ID.
+	pops   []*popState
+	alarms alarms
+}
+
+// popState is what the Tracker knows of one PoP.
+type popState struct {
+	link Neighbor
+	// reachable is nil unless the PoP has sent its set since link last failed.
+	reachable wire.PoPSet
+	// Until doubtedUntil, each new route with the PoP starts as unconfirmed. All routes contain the
+	// ingress, so its own value stands for a shared risk.
+	doubtedUntil time.Duration
+	// detours holds the targets of the detours to the PoP, by transit PoP.
+	detours map[wire.PoPID]*Target
+	search  detourSearch
+}
+
+func (t *Tracker) getPoP(id wire.PoPID) *popState {
+	for len(t.pops) <= int(id) {
+		t.pops = append(t.pops, &popState{link: Neighbor{Grade: NewGrade(health.TimedOut)}, detours: map[wire.PoPID]*Target{}})
+	}
+	return t.pops[id]
 }
 
 // Neighbor describes the direct link from the ingress to another PoP.
@@ -81,14 +100,10 @@ type Neighbor struct {
 // NewTracker returns the tracker of the ingress PoP self.
 func NewTracker(self wire.PoPID) *Tracker {
 	return &Tracker{
-		self:      self,
-		routes:    map[wire.SegmentList]*Target{},
-		targets:   map[uint32]*Target{},
-		pending:   map[*Target]struct{}{},
-		neighbors: map[wire.PoPID]Neighbor{},
-		reachable: map[wire.PoPID]wire.PoPSet{},
-		alarms:    alarms{doubtedUntil: map[wire.PoPID]time.Duration{}},
-		searches:  map[wire.PoPID]*detourSearch{},
+		self:    self,
+		routes:  map[wire.SegmentList]*Target{},
+		targets: map[uint32]*Target{},
+		pending: map[*Target]struct{}{},
 	}
 }
 
@@ -108,13 +123,13 @@ func (t *Tracker) invalidateChoices() {
 func (t *Tracker) SetNeighbor(now time.Duration, pop wire.PoPID, neighbor Neighbor) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.neighbors[pop]
-	t.neighbors[pop] = neighbor
+	previous := t.getPoP(pop).link
+	t.getPoP(pop).link = neighbor
 	if previous.Grade != neighbor.Grade {
 		t.invalidateChoices()
 	}
 	if neighbor.Fault.State() == health.Down {
-		delete(t.reachable, pop)
+		t.getPoP(pop).reachable = nil
 	}
 	if previous.IsWorking() && !neighbor.IsWorking() {
 		t.raiseAlarm(now, pop)
@@ -127,8 +142,8 @@ func (t *Tracker) SetNeighbor(now time.Duration, pop wire.PoPID, neighbor Neighb
 func (t *Tracker) SetReachable(pop wire.PoPID, reachable wire.PoPSet) (hasChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if known, ok := t.reachable[pop]; !ok || !bytes.Equal(known, reachable) {
-		t.reachable[pop] = bytes.Clone(reachable)
+	if known := t.getPoP(pop).reachable; known == nil || !bytes.Equal(known, reachable) {
+		t.getPoP(pop).reachable = append(wire.PoPSet{}, reachable...)
 		t.invalidateChoices()
 		return true
 	}
@@ -139,13 +154,12 @@ func (t *Tracker) SetReachable(pop wire.PoPID, reachable wire.PoPSet) (hasChange
 func (t *Tracker) IsClosedGroup(group wire.PoPSet) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for member := range t.neighbors {
-		if !group.Contains(member) {
+	for id, member := range t.pops {
+		if !group.Contains(wire.PoPID(id)) {
 			continue
 		}
-		reachable, isKnown := t.reachable[member]
-		for other := range t.neighbors {
-			if !isKnown || reachable.Contains(other) && !group.Contains(other) {
+		for other := range wire.PoPID(len(t.pops)) {
+			if member.reachable == nil || member.reachable.Contains(other) && other != t.self && !group.Contains(other) {
 				return false
 			}
 		}
