@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// standbyProbeInterval applies to each path between two PoPs, unless both members are designated.
-	standbyProbeInterval = 16 * time.Second
+	// standbyProbeInterval applies to each path between two PoPs, unless both members are designated. An
+	// acknowledgement cannot announce over 25.5 s.
+	standbyProbeInterval = 25 * time.Second
 	siblingProbeInterval = 250 * time.Millisecond
 	// handoverDuration lets a member that has become designated measure its paths before it reports them.
 	handoverDuration = 500 * time.Millisecond

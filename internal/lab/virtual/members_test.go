@@ -221,3 +221,22 @@ func (b *backbone) checkMemberFault(traffic memberTraffic, process *popProcess, 
 	time.Sleep(time.Until(undoTime))
 	b.assertNoLoss(observeFlows(b.flows, rejoinTime, undo))
 }
+
+func TestAMemberFailsNoWorseThanItsPoP(t *testing.T) {
+	var gaps [2]time.Duration
+	t.Cleanup(func() { assert.LessOrEqual(t, gaps[0], gaps[1]) })
+	t.Parallel()
+	for index, failedCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(failedCount, " members"), func(t *testing.T) {
+			runMembers(t, func(b *backbone, traffic memberTraffic) {
+				outcomes := observeFlows(traffic.calls, time.Second, func() {
+					for _, process := range b.members[0][:failedCount] {
+						process.stop()
+					}
+				})
+				b.assertMaxGap(outcomes, time.Second/2)
+				gaps[index] = outcomes[len(outcomes)-1].gap
+			})
+		})
+	}
+}
