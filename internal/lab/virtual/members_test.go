@@ -223,20 +223,26 @@ func (b *backbone) checkMemberFault(traffic memberTraffic, process *popProcess, 
 }
 
 func TestAMemberFailsNoWorseThanItsPoP(t *testing.T) {
-	var gaps [2]time.Duration
-	t.Cleanup(func() { assert.LessOrEqual(t, gaps[0], gaps[1]) })
 	t.Parallel()
-	for index, failedCount := range []int{1, 3} {
-		t.Run(fmt.Sprint(failedCount, " members"), func(t *testing.T) {
-			runMembers(t, func(b *backbone, traffic memberTraffic) {
-				outcomes := observeFlows(traffic.calls, time.Second, func() {
-					for _, process := range b.members[0][:failedCount] {
-						process.stop()
-					}
-				})
-				b.assertMaxGap(outcomes, time.Second/2)
-				gaps[index] = outcomes[len(outcomes)-1].gap
+	measureGap := func(memberCount, failedCount int) (gap time.Duration) {
+		runBackbone(t, backboneOptions{seed: *memberSeed, popCount: 5, siteCount: 30, memberCounts: map[string]int{"iad": memberCount}}, func(b *backbone) {
+			for _, site := range b.listSitesAt(0) {
+				b.startFlow(voice, site, 1)
+				b.startFlow(voice, 1, site)
+			}
+			time.Sleep(2 * time.Second)
+			outcomes := observeFlows(b.flows, time.Second, func() {
+				for _, process := range b.members[0][:failedCount] {
+					process.stop()
+				}
 			})
+			gap = outcomes[len(outcomes)-1].gap
 		})
+		t.Logf("%d of %d members: longest gap %v", failedCount, memberCount, gap)
+		return gap
 	}
+	oneMember, allMembers, onlyMember := measureGap(3, 1), measureGap(3, 3), measureGap(1, 1)
+	assert.Positive(t, oneMember)
+	assert.LessOrEqual(t, oneMember, min(allMembers, 250*time.Millisecond))
+	assert.LessOrEqual(t, allMembers, onlyMember+2*voice.interval, "senders must not try the members in turn")
 }
