@@ -23,6 +23,7 @@ const (
 	// and to within balanceTolerance.
 	minBalancedRate  = 10_000
 	balanceTolerance = 0.05
+	maxRateStep      = 0.1
 	// overshootDecay, per balanceInterval, gives a half-life of 17 minutes.
 	overshootDecay = 0.999
 	// The member with the highest packet rate limit starts with baseWeight.
@@ -38,6 +39,8 @@ type Self struct {
 	// These are when the member was last not ready, and last had as many working ports as any other.
 	unreadyAt, unimpairedAt time.Duration
 	balancedAt              time.Duration
+	// totalRate is that of all eligible members at the last update.
+	totalRate float64
 	// logWeightFactor is the correction of the weight for load.
 	logWeightFactor float64
 	// lastDeviation is the deviation that was last corrected. overshoot is how far a correction last went beyond the mean.
@@ -90,15 +93,19 @@ func (c *Conditions) getRelativeSize(index wire.MemberIndex) float64 {
 
 // balanceLoad corrects half of the member's deviation from the mean load, because the others correct theirs too.
 func (s *Self) balanceLoad(now time.Duration, view *View, conditions *Conditions) {
-	if now-s.balancedAt < balanceInterval {
-		return
-	}
-	s.balancedAt = now
 	var totalRate, totalSize float64
 	for index := range view.Eligible.All {
 		totalRate += float64(s.Siblings.GetStatus(index).PacketsPerSecond)
 		totalSize += conditions.getRelativeSize(index)
 	}
+	// Members measure at different times, so their rates are not comparable during a step of the load.
+	if math.Abs(totalRate-s.totalRate) > maxRateStep*totalRate {
+		s.balancedAt = now
+	}
+	if s.totalRate = totalRate; now-s.balancedAt < balanceInterval {
+		return
+	}
+	s.balancedAt = now
 	fairRate := totalRate * conditions.getRelativeSize(s.Index) / totalSize
 	deviation := math.Log(max(float64(conditions.PacketsPerSecond), fairRate/2) / fairRate)
 	if !view.Eligible.Contains(s.Index) || totalRate < minBalancedRate*totalSize {
