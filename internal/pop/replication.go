@@ -122,11 +122,10 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			continue
 		}
 		round, isNew := w.node.tracker.SearchDetours(w.Now(), egress.routes)
-		priority := scheduler.Measurement // Many calls to one PoP must not starve the search for another.
-		if isNew {
-			priority = scheduler.Detection
+		hasCopies, priority := packet.class.Service == wire.ServiceExpedited, scheduler.Measurement
+		if isNew && hasCopies { // Neither other classes nor many calls to one PoP may starve a call's search.
+			priority = scheduler.Repair
 		}
-		hasCopies := packet.class.Service == wire.ServiceExpedited
 		for _, detour := range round {
 			if detour.Egress == 0 || !isNew && !hasCopies || !w.admitMessage(id, priority) {
 				break
