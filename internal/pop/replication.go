@@ -113,7 +113,8 @@ func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *c
 // tries, and an overloaded PoP drops it before any call.
 var speculativeClass = policy.Class{Service: wire.ServiceStandard, Copies: 1}
 
-// searchDetours takes one step in the search for a route to the destination site, if one is needed.
+// searchDetours takes one step in the search for a route to the destination site, if one is needed. An
+// expedited packet is copied to the detours, which saves its call the round trip of their probes.
 func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 	for _, id := range packet.destination.PoPs {
 		egress, ok := w.evaluateEgress(packet, id)
@@ -121,9 +122,22 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			continue
 		}
 		round, isNew := w.node.tracker.SearchDetours(w.Now(), egress.routes)
+		hasCopies, priority := packet.class.Service == wire.ServiceExpedited, scheduler.Measurement
+		if isNew && hasCopies { // Neither other classes nor many calls to one PoP may starve a call's search.
+			priority = scheduler.Repair
+		}
 		for _, detour := range round {
-			if isNew && detour.Egress != 0 && w.admitMessage(id, scheduler.Repair) {
+			if detour.Egress == 0 || !isNew && !hasCopies || !w.admitMessage(id, priority) {
+				break
+			}
+			if isNew {
 				w.sendProbe(detour.Segments, speculativeClass.Service, detour.Probe)
+			}
+			if hasCopies {
+				w.tagCopies(packet, first, egress)
+				speculative := *packet
+				speculative.class = &speculativeClass
+				w.sendCopy(egress, detour.Segments, 1, &speculative)
 			}
 		}
 		return
