@@ -76,9 +76,10 @@ func addReplicaAddressFlags(command *cobra.Command, config *nodeconfig.Controlle
 		return err
 	})
 	cobra.CheckErr(command.MarkFlagRequired("address"))
-	flags.TextVar(&config.APIListen, "api-listen", config.APIListen, fmt.Sprintf("TCP `IP:PORT` of the API (default: port %d of the first --address)", defaultAPIPort))
+	flags.TextVar(&config.APIListen, "api-listen", config.APIListen, fmt.Sprintf("TCP `IP:PORT` of the API (default: port %d of every --address)", defaultAPIPort))
 	flags.StringVar(&config.APIAdvertise, "api-advertise", "", "`HOST:PORT` that clients connect to, if a NAT or DNS name precedes --api-listen")
 	return func() {
+		config.APIOnAllPorts = !config.APIListen.IsValid() && len(config.Ports) > 1
 		advertised := netip.AddrPortFrom(config.Ports[0].Advertise.Addr(), cmp.Or(config.APIListen.Port(), defaultAPIPort))
 		config.APIListen = cmp.Or(config.APIListen, daemon.ChooseListenAddress(advertised))
 		if config.APIListen.Addr().IsUnspecified() {

@@ -58,9 +58,7 @@ func newTokenCreateCommand() *cobra.Command {
 			return call.printResult(response, response.Secrets[0]+"\n")
 		}
 		options := client.Options{Token: response.Secrets[0], CACertificate: call.profile.CACertificate}
-		for _, replica := range status.Replicas {
-			options.Endpoints = append(options.Endpoints, replica.ApiAddress)
-		}
+		options.Endpoints = vasterlinev1.ListAPIEndpoints(status.Replicas)
 		if err := profile.Write(*profilePath, options); err != nil {
 			return fmt.Errorf("token %q was created but not stored, so delete it: %w", token.Name, err)
 		}

@@ -44,9 +44,10 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return r.serveHTTP(ctx, tls.NewListener(r.apiListener, tlsConfig), dashboard.NewHandler(publicHandler))
-	})
+	handler := dashboard.NewHandler(publicHandler)
+	for _, listener := range r.apiListeners {
+		group.Go(func() error { return r.serveHTTP(ctx, tls.NewListener(listener, tlsConfig), handler) })
+	}
 	group.Go(func() error { return r.serveHTTP(ctx, r.endpoint.Listen(transport.ProtocolAPI), networkHandler) })
 	return group.Wait()
 }

@@ -46,7 +46,7 @@ func Init(settings *nodeconfig.Controller) (client.Options, error) {
 		return client.Options{}, err
 	}
 	identity := pki.Identity{Role: pki.RoleController, NodeID: config.FirstReplicaNodeID}
-	_, err = authority.CreateCredentials(settings.CredentialsDirectory, identity, getAPIHost(settings))
+	_, err = authority.CreateCredentials(settings.CredentialsDirectory, identity, listAPIHosts(settings)...)
 	return profile, err
 }
 
@@ -59,7 +59,7 @@ func InitFromBackup(settings *nodeconfig.Controller, backup *backupfile.Backup, 
 			settings.Name, strings.Join(slices.Sorted(maps.Keys(backup.ReplicaNodeIDs)), ", "))
 	}
 	identity := pki.Identity{Role: pki.RoleController, NodeID: nodeID}
-	if _, err := backup.Authority.CreateCredentials(settings.CredentialsDirectory, identity, getAPIHost(settings)); err != nil {
+	if _, err := backup.Authority.CreateCredentials(settings.CredentialsDirectory, identity, listAPIHosts(settings)...); err != nil {
 		return client.Options{}, err
 	}
 	profile, _, err := Restore(settings, backup, isForced)
@@ -116,14 +116,14 @@ func completeSeed(seed *store.Seed, state *config.State, authority *pki.Authorit
 	if seed.State, err = state.Marshal(); err != nil {
 		return profile, err
 	}
-	profile.Endpoints = []string{seed.Members[0].APIAddress}
+	profile.Endpoints = append([]string{seed.Members[0].APIAddress}, seed.Members[0].OtherAPIAddresses...)
 	profile.CACertificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate()})
 	profile.Token, err = apiserver.NewTokenSigner(authority).SignToken(token)
 	return profile, err
 }
 
 func newMember(settings *nodeconfig.Controller, nodeID uint64) store.Member {
-	member := store.Member{ID: nodeID, Name: settings.Name, APIAddress: settings.APIAdvertise}
+	member := store.Member{ID: nodeID, Name: settings.Name, APIAddress: settings.APIAdvertise, OtherAPIAddresses: settings.ListAPIEndpoints()[1:]}
 	for _, port := range settings.Ports {
 		member.Addresses = append(member.Addresses, transport.Address{Provider: port.Provider, AddrPort: port.Advertise}.String())
 	}
@@ -134,8 +134,11 @@ func getDirectories(settings *nodeconfig.Controller) store.Directories {
 	return store.Directories{Data: settings.DataDirectory, Credentials: settings.CredentialsDirectory}
 }
 
-// getAPIHost requires normalized settings.
-func getAPIHost(settings *nodeconfig.Controller) string {
-	host, _, _ := net.SplitHostPort(settings.APIAdvertise)
-	return host
+// listAPIHosts requires normalized settings.
+func listAPIHosts(settings *nodeconfig.Controller) (hosts []string) {
+	for _, endpoint := range settings.ListAPIEndpoints() {
+		host, _, _ := net.SplitHostPort(endpoint)
+		hosts = append(hosts, host)
+	}
+	return hosts
 }

@@ -5,7 +5,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -40,13 +39,13 @@ type Options struct {
 
 // Replica is one controller process.
 type Replica struct {
-	options     Options
-	machine     *config.Machine
-	store       *store.Store
-	planner     *planner.Planner
-	publisher   *publisher.Publisher
-	endpoint    *transport.Endpoint
-	apiListener net.Listener
+	options      Options
+	machine      *config.Machine
+	store        *store.Store
+	planner      *planner.Planner
+	publisher    *publisher.Publisher
+	endpoint     *transport.Endpoint
+	apiListeners apiListeners
 }
 
 // New binds the replica's sockets and loads its data directory. Run releases them.
@@ -60,18 +59,18 @@ func New(options Options) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.apiListener, err = net.Listen("tcp", options.Config.APIListen.String()); err != nil {
-		return nil, fmt.Errorf("api_listen: %w", err)
+	if r.apiListeners, err = openAPIListeners(options.Config); err != nil {
+		return nil, err
 	}
 	var ports []transport.Address
 	for _, port := range options.Config.Ports {
 		ports = append(ports, transport.Address{Provider: port.Provider, AddrPort: port.Listen})
 	}
 	if r.endpoint, err = transport.Open(transport.Options{Credentials: options.Credentials, Ports: ports, Listen: options.Listen}); err != nil {
-		return nil, errors.Join(err, r.apiListener.Close())
+		return nil, errors.Join(err, r.apiListeners.Close())
 	}
 	if r.store, err = r.openStore(); err != nil {
-		return nil, errors.Join(err, r.apiListener.Close(), r.endpoint.Close())
+		return nil, errors.Join(err, r.apiListeners.Close(), r.endpoint.Close())
 	}
 	r.publisher = publisher.New(publisher.Options{
 		Authority: options.Credentials.Authority(),
@@ -166,8 +165,10 @@ func (r *Replica) maintainRegistration(ctx context.Context) {
 		}
 		err := r.renewCertificate()
 		for _, member := range r.store.Members() {
-			if member.ID == self.ID && (member.APIAddress != self.APIAddress || !slices.Equal(member.Addresses, self.Addresses)) {
-				err = errors.Join(err, r.store.AddMember(ctx, store.Member{ID: self.ID, Name: member.Name, APIAddress: self.APIAddress, Addresses: self.Addresses}))
+			if member.ID == self.ID && (member.APIAddress != self.APIAddress || !slices.Equal(member.Addresses, self.Addresses) ||
+				!slices.Equal(member.OtherAPIAddresses, self.OtherAPIAddresses)) {
+				self.Name = member.Name
+				err = errors.Join(err, r.store.AddMember(ctx, self))
 			}
 		}
 		if err != nil {
@@ -177,5 +178,5 @@ func (r *Replica) maintainRegistration(ctx context.Context) {
 }
 
 func (r *Replica) renewCertificate() error {
-	return r.options.Credentials.RenewControllerCertificate(getAPIHost(r.options.Config))
+	return r.options.Credentials.RenewControllerCertificate(listAPIHosts(r.options.Config)...)
 }

@@ -116,7 +116,7 @@ func RunController(ctx context.Context, config *nodeconfig.Controller, logOutput
 			Config: config, Credentials: credentials, Logger: p.logger, Registerer: p.registry,
 			Listen: func(options udpio.Options) ([]udpio.Conn, error) {
 				options.WakeInterval = config.WakeInterval
-				return udpio.Listen(options)
+				return p.listenUDP(options)
 			},
 		})
 		if err != nil {

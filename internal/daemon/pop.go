@@ -20,7 +20,6 @@ import (
 	"vasterline.dev/vasterline/internal/pop"
 	"vasterline.dev/vasterline/internal/pop/agent"
 	"vasterline.dev/vasterline/internal/transport"
-	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -97,7 +96,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 			dataPorts[port.Provider] = port.Listen
 			controlPorts = append(controlPorts, transport.Address{Provider: port.Provider, AddrPort: port.ControlListen})
 		}
-		endpoint, err := transport.Open(transport.Options{Credentials: credentials, Ports: controlPorts, Listen: udpio.Listen})
+		endpoint, err := transport.Open(transport.Options{Credentials: credentials, Ports: controlPorts, Listen: p.listenUDP})
 		if err != nil {
 			return err
 		}
@@ -106,7 +105,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		forwarder, err := pop.New(pop.Options{
 			ID: wire.PoPID(enrollment.PopId), Member: wire.MemberIndex(memberIndex), PrivateKey: noiseKey, WireGuardKey: wireGuardKey, Ports: dataPorts,
 			WorkerCount:  cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), wire.MaxWorkers)),
-			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: udpio.Listen, Logger: p.logger,
+			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: p.listenUDP, Logger: p.logger,
 		})
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ package nodeconfig
 import (
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -42,6 +43,9 @@ type Controller struct {
 	APIListen netip.AddrPort `yaml:"api_listen"`
 	// APIAdvertise is the host and port that clients use. It defaults to APIListen.
 	APIAdvertise string `yaml:"api_advertise"`
+	// APIOnAllPorts also serves the API on the IP address of each of Ports, with the TCP port of APIListen. init and
+	// join set it. It is off without the key, so that a file that names a private api_listen exposes nothing more.
+	APIOnAllPorts bool `yaml:"api_on_all_ports,omitempty"`
 	// Ports carry Raft and PoP control traffic.
 	Ports []Port `yaml:"ports"`
 	// EpochLog is an optional file to which the leader appends each epoch.
@@ -49,6 +53,31 @@ type Controller struct {
 	// WakeInterval is udpio.Options.WakeInterval of Ports. 3 ms saves a fifth of the CPU time with 120 PoPs.
 	// It is 0 by default because it delays commits; set it on a shared machine (journal/lab-cpu.md).
 	WakeInterval time.Duration `yaml:"wake_interval,omitempty"`
+}
+
+// ListAPIListenAddresses returns the TCP addresses to bind. A wildcard address covers the others.
+func (c *Controller) ListAPIListenAddresses() []netip.AddrPort {
+	addresses := []netip.AddrPort{c.APIListen}
+	for _, port := range c.Ports {
+		if address := netip.AddrPortFrom(port.Listen.Addr(), c.APIListen.Port()); c.APIOnAllPorts && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	if index := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr().IsUnspecified() }); index >= 0 {
+		return addresses[index : index+1]
+	}
+	return addresses
+}
+
+// ListAPIEndpoints returns the addresses that clients use, APIAdvertise first.
+func (c *Controller) ListAPIEndpoints() []string {
+	endpoints := []string{c.APIAdvertise}
+	for _, port := range c.Ports {
+		if endpoint := netip.AddrPortFrom(port.Advertise.Addr(), c.APIListen.Port()).String(); c.APIOnAllPorts && !slices.Contains(endpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	return endpoints
 }
 
 // DataPlane holds the I/O settings of PoPs and edges. See udpio.Options.

@@ -14,11 +14,16 @@ import (
 const socketBufferSize = 4 << 20
 
 // Listen is the ListenFunc of real sockets.
-func Listen(options Options) ([]Conn, error) {
+func Listen(options Options) ([]Conn, error) { return openGroup(options, false) }
+
+// ListenWithFreeBind is Listen for addresses that the host may not have yet. Each works once it appears.
+func ListenWithFreeBind(options Options) ([]Conn, error) { return openGroup(options, true) }
+
+func openGroup(options Options, freeBind bool) ([]Conn, error) {
 	if len(options.Addresses) == 0 {
 		return nil, errors.New("listen on UDP: Options.Addresses is empty")
 	}
-	group := &socketGroup{options: options, conns: make([]*socketConn, max(options.WorkerCount, 1))}
+	group := &socketGroup{options: options, freeBind: freeBind, conns: make([]*socketConn, max(options.WorkerCount, 1))}
 	conns := make([]Conn, len(group.conns))
 	for index := range conns {
 		group.conns[index] = newSocketConn(group, index)
@@ -36,6 +41,7 @@ func Listen(options Options) ([]Conn, error) {
 // socketGroup is the state that the Conns of one node share.
 type socketGroup struct {
 	options   Options
+	freeBind  bool
 	conns     []*socketConn
 	addresses []netip.AddrPort
 	// sourceCaches is nil at the index of an address that needs none.
@@ -72,7 +78,7 @@ func (g *socketGroup) bindAddress(addressIndex int) error {
 	if address.Addr().IsUnspecified() && address.Port() != 0 {
 		cache = new(sourceCache)
 	}
-	options := mmsg.Options{Address: address, Mark: g.options.Mark, Offload: !g.options.DisableOffload, PacketInfo: cache != nil, BufferSize: socketBufferSize}
+	options := mmsg.Options{Address: address, FreeBind: g.freeBind, Mark: g.options.Mark, Offload: !g.options.DisableOffload, PacketInfo: cache != nil, BufferSize: socketBufferSize}
 	if g.options.Interfaces != nil {
 		options.Device = g.options.Interfaces[addressIndex]
 	}

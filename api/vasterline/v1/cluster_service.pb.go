@@ -36,9 +36,11 @@ type Replica struct {
 	// Whether the answering replica hears it.
 	Reachable bool `protobuf:"varint,6,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// Its data directory was empty or rolled back, and it has not yet caught up.
-	Recovering    bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recovering bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// Further addresses of the API, on other providers.
+	OtherApiAddresses []string `protobuf:"bytes,8,rep,name=other_api_addresses,json=otherApiAddresses,proto3" json:"other_api_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -118,6 +120,13 @@ func (x *Replica) GetRecovering() bool {
 		return x.Recovering
 	}
 	return false
+}
+
+func (x *Replica) GetOtherApiAddresses() []string {
+	if x != nil {
+		return x.OtherApiAddresses
+	}
+	return nil
 }
 
 type GetStatusRequest struct {
@@ -805,7 +814,7 @@ var File_vasterline_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/v1/cluster_service.proto\x12\rvasterline.v1\x1a\x1evasterline/v1/assignment.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xc9\x01\n" +
+	"#vasterline/v1/cluster_service.proto\x12\rvasterline.v1\x1a\x1evasterline/v1/assignment.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xf9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
@@ -816,7 +825,8 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\treachable\x18\x06 \x01(\bR\treachable\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\a \x01(\bR\n" +
-	"recovering\"\x12\n" +
+	"recovering\x12.\n" +
+	"\x13other_api_addresses\x18\b \x03(\tR\x11otherApiAddresses\"\x12\n" +
 	"\x10GetStatusRequest\"\xd2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x16\n" +

@@ -42,9 +42,7 @@ func (s *server) formatSecret(token *vasterlinev1.Token) (string, error) {
 	}
 	fingerprint := pki.HashCertificate(s.Authority.Certificate())
 	joinToken := &vasterlinev1.JoinToken{Secret: secret, CaFingerprint: fingerprint[:], Subject: token.Subject}
-	for _, member := range s.Store.Members() {
-		joinToken.Endpoints = append(joinToken.Endpoints, member.APIAddress)
-	}
+	joinToken.Endpoints = vasterlinev1.ListAPIEndpoints(listReplicas(s.Store.Status()))
 	return vasterlinev1.FormatJoinToken(joinToken)
 }
 

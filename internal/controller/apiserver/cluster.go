@@ -66,7 +66,7 @@ func listReplicas(status store.Status) []*vasterlinev1.Replica {
 	var replicas []*vasterlinev1.Replica
 	for _, member := range status.Members {
 		replicas = append(replicas, &vasterlinev1.Replica{
-			Name: member.Name, NodeId: member.ID, ApiAddress: member.APIAddress, Addresses: member.Addresses,
+			Name: member.Name, NodeId: member.ID, ApiAddress: member.APIAddress, OtherApiAddresses: member.OtherAPIAddresses, Addresses: member.Addresses,
 			Voter: !member.IsLearner, Reachable: member.IsReachable, Recovering: member.IsRecovering,
 		})
 	}
@@ -75,8 +75,8 @@ func listReplicas(status store.Status) []*vasterlinev1.Replica {
 
 func (s *server) addEndpointsHeader(header http.Header) {
 	if status := s.Store.Status(); status.IsServing() {
-		for _, member := range status.Members {
-			header.Add(client.EndpointsHeader, member.APIAddress)
+		for _, endpoint := range vasterlinev1.ListAPIEndpoints(listReplicas(status)) {
+			header.Add(client.EndpointsHeader, endpoint)
 		}
 	}
 }

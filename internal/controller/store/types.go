@@ -46,6 +46,8 @@ type Member struct {
 	Name       string   `json:"name"`
 	Addresses  []string `json:"addresses"`
 	APIAddress string   `json:"api_address"`
+	// OtherAPIAddresses serve the API too, on other providers.
+	OtherAPIAddresses []string `json:"other_api_addresses,omitempty"`
 	// IsLearner is set by the store from AddMember until the replica has caught up.
 	IsLearner bool `json:"is_learner"`
 }

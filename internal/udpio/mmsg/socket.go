@@ -39,6 +39,8 @@ type Options struct {
 	Address netip.AddrPort
 	// Device, if set, is the only network interface that the socket uses.
 	Device string
+	// FreeBind accepts an Address that the host does not have yet.
+	FreeBind bool
 	// Mark, if not 0, is the fwmark of sent packets. It needs CAP_NET_ADMIN.
 	Mark uint32
 	// Offload turns GSO and GRO on. Readers then need buffers of MaxMessageSize.
@@ -151,6 +153,9 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 	}
 	if options.Device != "" {
 		errs = append(errs, unix.BindToDevice(s.fd, options.Device))
+	}
+	if options.FreeBind {
+		errs = append(errs, s.setOption(unix.SOL_IP, unix.IP_FREEBIND, 1))
 	}
 	if options.Mark != 0 {
 		errs = append(errs, s.setOption(unix.SOL_SOCKET, unix.SO_MARK, int(options.Mark)))

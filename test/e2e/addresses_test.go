@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
+	c := newCluster(t, ipv4Underlay)
+	c.enrollNode(c.backbone, "controller", "controller", "init --address a=192.0.2.1:7400 --address b=192.0.2.2:7400")
+	c.applyManifest(clusterManifest)
+	c.enrollNode(c.backbone, "pop", "east", "join "+c.requireCLI("token join pop east"))
+	c.enrollNode(c.backbone, "pop", "west", "join "+c.requireCLI("token join pop west"))
+	c.requireCLI("status --wait")
+	c.stopNode("controller")
+	c.stopNode("west")
+
+	c.backbone.requireScript("echo 1 >/proc/sys/net/ipv4/conf/underlay/promote_secondaries; for i in 1 11; do ip address delete 192.0.2.$i/24 dev underlay; done")
+	c.startNode(c.backbone, "controller", "controller")
+	c.startNode(c.backbone, "pop", "west")
+	c.startEdge("red-2")
+	client := c.startEdge("red-3")
+	client.waitForReply("10.2.0.1")
+
+	c.backbone.requireScript("for i in 1 11; do ip address add 192.0.2.$i/24 dev underlay; ip address delete 192.0.2.$((i+1))/24 dev underlay; done")
+	client.waitForReply("10.2.0.1")
+	assert.Contains(t, c.requireCLI("status --wait"), "2 of 3 report")
+}
