@@ -15,9 +15,10 @@ const (
 	rekeyJitter   = 90 * time.Second
 	// sessionLifetime ends a key's use even if every rekey is blocked. It leaves 160 s for retries.
 	sessionLifetime = 5 * time.Minute
-	// sessionRetention is how long a session other than the current one outlives its last use.
-	// It exceeds the longest silence of a standby edge.
-	sessionRetention = 15 * time.Second
+	// These are how long a session other than the current one outlives its last datagram. They exceed the
+	// longest silence of a standby edge, and three probe intervals between two members, whose payloads
+	// may meanwhile arrive through other PoPs.
+	accessSessionRetention, neighborSessionRetention = 15 * time.Second, 80 * time.Second
 	// maxUnconfirmedSessions bounds the memory that replayed initiations can take.
 	maxUnconfirmedSessions = 4
 	maxConfirmedSessions   = 8
@@ -176,12 +177,15 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 
 // expireSessions removes old and unused sessions, and returns when the next one expires.
 func (p *Peer) expireSessions(now time.Duration) time.Duration {
-	next, current := link.Never, p.current.Load()
+	next, current, retention := link.Never, p.current.Load(), accessSessionRetention
+	if p.role == RoleNeighbor {
+		retention = neighborSessionRetention
+	}
 	getExpiry := func(s *peerSession) time.Duration {
 		if s == current {
 			return s.createdAt + sessionLifetime
 		}
-		return min(s.createdAt+sessionLifetime, s.lastUsedAt+sessionRetention)
+		return min(s.createdAt+sessionLifetime, s.lastUsedAt+retention)
 	}
 	if current != nil && now >= getExpiry(current) {
 		p.current.Store(nil)

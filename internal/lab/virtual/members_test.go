@@ -30,11 +30,12 @@ const (
 // memberTraffic holds flows from and to the sites of PoP 0, and calls that may cross it.
 type memberTraffic struct{ calls, orders, markers, transit []*flow }
 
-// runMembers gives iad three members.
+// runMembers gives iad three members. It is the only good transit PoP from sjc to lhr and fra.
 func runMembers(t *testing.T, test func(*backbone, memberTraffic)) {
 	t.Parallel()
 	options := backboneOptions{
 		seed: *memberSeed, popCount: 5, siteCount: 24, memberCounts: map[string]int{"iad": 3, "lhr": 2},
+		initialFaults: []string{"{action: set_paths, from: sjc, to: [lhr, fra], down: true}"},
 	}
 	runBackbone(t, options, func(b *backbone) {
 		var traffic memberTraffic
