@@ -83,13 +83,12 @@ func (p *peer) queuePacket(sent *flow, size int) {
 	encoded := sent.stamp.Encode(p.shard.packetBuffer[:])
 	hop := mesh.Hop{Peer: tested, Provider: sent.stamp.Segments[1].Provider(), IsExpedited: sent.isVoice(), IsTraffic: true}
 	value := p.BeginRecord(hop, wire.RecordRouted, len(encoded)+wire.DestinationSize+size+wire.TagSize)
-	header, payload := wire.RouteHeader(value[:copy(value, encoded)]), value[len(encoded):]
+	payload := value[copy(value, encoded):]
 	binary.BigEndian.PutUint32(payload, uint32(sent.source))
 	binary.BigEndian.PutUint32(payload[4:], uint32(sent.destination))
 	sent.writePacket(payload[wire.DestinationSize:][:size], trialID, sendTime)
 	// A transit PoP never reads the payload, so only one for the egress is sealed.
 	if keys := tested.CurrentSession(); sent.sinkIndex >= neighborCount {
-		header.SetPayloadID(keys.NewPayloadID(p.Lane(hop.IsExpedited)))
 		p.EndSealedRecord(keys)
 	} else {
 		p.EndRecord()
@@ -114,7 +113,9 @@ func (p *peer) HandleRecord(sender *mesh.Peer, recordType wire.RecordType, value
 		case !ok:
 			p.shard.counts.invalidCount++
 		case header.Kind() == wire.PayloadPacket:
-			p.shard.checkPacket(p.index, payload[wire.DestinationSize:])
+			if packet, _ := wire.ParsePacket(payload[wire.DestinationSize:]); p.eliminator.AcceptTag(packet.Tag) {
+				p.shard.checkPacket(p.index, packet.Data)
+			}
 		default:
 			p.answerProbe(header, payload)
 		}

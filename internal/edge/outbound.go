@@ -9,6 +9,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/mesh/pipeline"
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -22,7 +23,7 @@ type sender struct {
 	node    *Node
 	queue   tun.Queue
 	flow    ippacket.Flow
-	batches [mesh.MaxRunners][][]byte
+	batches [pipeline.MaxGoroutines][][]byte
 }
 
 func (s *sender) run() error {
@@ -32,8 +33,8 @@ func (s *sender) run() error {
 	return nil
 }
 
-// ReadBatch implements mesh.Source.
-func (s *sender) ReadBatch(bufferIndex int, mayWait bool) (_ mesh.BatchKind, err error) {
+// ReadBatch implements pipeline.Source.
+func (s *sender) ReadBatch(bufferIndex int, mayWait bool) (_ pipeline.BatchKind, err error) {
 	hasSegments := false
 	if reader, ok := s.queue.(tun.BatchReader); ok {
 		s.batches[bufferIndex], hasSegments, err = reader.ReadBatch(bufferIndex, mayWait)
@@ -42,17 +43,17 @@ func (s *sender) ReadBatch(bufferIndex int, mayWait bool) (_ mesh.BatchKind, err
 	}
 	switch {
 	case len(s.batches[bufferIndex]) == 0:
-		return mesh.BatchEmpty, err
+		return pipeline.BatchEmpty, err
 	case hasSegments:
-		return mesh.BatchLong, err
+		return pipeline.BatchLong, err
 	}
-	return mesh.BatchOrdinary, err
+	return pipeline.BatchOrdinary, err
 }
 
-// PrepareBatch implements mesh.Source.
+// PrepareBatch implements pipeline.Source.
 func (*sender) PrepareBatch(int) {}
 
-// HandleBatch implements mesh.Source.
+// HandleBatch implements pipeline.Source.
 func (s *sender) HandleBatch(bufferIndex int) {
 	s.node.treatments.mutex.RLock()
 	for _, packet := range s.batches[bufferIndex] {

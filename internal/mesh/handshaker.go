@@ -212,7 +212,7 @@ func (h *handshaker) acceptInitiation(message string) (*peerSession, drop.Reason
 	if err != nil {
 		return nil, drop.Forged
 	}
-	peer := h.node.findPeer(peerKey{publicKey, handshake.RemoteUplink()})
+	peer := h.node.findPeer(peerKey{handshake.RemoteUplink(), publicKey})
 	if peer == nil {
 		if peer = h.node.options.AdmitPeer(publicKey, handshake.RemoteUplink()); peer == nil {
 			return nil, drop.UnknownPeer

@@ -1,10 +1,10 @@
 // Package mesh is the part of the data plane that PoPs and edges share. It keeps a session and a
-// measured link with each peer, packs records into datagrams and datagrams into trains, and hands
+// measured link with each peer, packs records into datagrams and datagrams into GSO batches, and hands
 // each authentic record to its owner.
 //
-// A Worker runs a batch of datagrams to completion: receive, verify, handle, seal, send. Workers
-// share no buffers and take a peer's lock once per train, not per packet. Handshakes run on their
-// own goroutine, so they never delay forwarding.
+// A Worker runs a batch of datagrams to completion: receive, verify, handle, seal, send. Under load, it
+// leaves the last two steps to the worker that owns the next peer. Workers take a peer's lock once per
+// GSO batch, not per packet. Handshakes run on their own goroutine, so they never delay forwarding.
 package mesh
 
 import (
@@ -26,6 +26,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh/pipeline"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
@@ -69,14 +70,14 @@ type Node struct {
 	timerQueues []*timerQueue
 	sessions    sessionTable
 	handshaker  *handshaker
+	// owners is indexed by Peer.slotIndex. It is nil with one receiving worker, and an element is nil until it first moves.
+	owners *[slotCount]atomic.Pointer[Worker]
 	// polledPortVersion is the link.Monitor.PortVersion for which all links have been polled.
 	polledPortVersion atomic.Uint64
 	createdPeerCount  atomic.Uint32
 	rekeyCount        atomic.Uint64
 	hedgeCount        atomic.Uint64
-	// busyCount counts the runners that are not waiting for input.
-	busyCount atomic.Int32
-	coreCount int
+	cores             pipeline.Cores
 
 	peersMutex sync.Mutex
 	peers      map[peerKey]*Peer
@@ -94,7 +95,7 @@ func NewNode(options Options) *Node {
 		publicKey:   session.PublicKey(options.PrivateKey.PublicKey().Bytes()),
 		random:      random,
 		bootID:      random.Uint32(),
-		coreCount:   runtime.GOMAXPROCS(0),
+		cores:       pipeline.Cores{Count: runtime.GOMAXPROCS(0)},
 		startTime:   time.Now(),
 		clockOrigin: time.Hour + time.Duration(random.Uint32())*time.Microsecond,
 		sessions:    newSessionTable(),
@@ -104,6 +105,9 @@ func NewNode(options Options) *Node {
 		queue := &timerQueue{conn: conn}
 		queue.wakeAt.Store(int64(link.Never))
 		node.timerQueues = append(node.timerQueues, queue)
+	}
+	if len(options.Conns) > 1 {
+		node.owners = new([slotCount]atomic.Pointer[Worker])
 	}
 	node.handshaker = newHandshaker(node)
 	return node
@@ -145,18 +149,19 @@ func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer 
 
 // NewUplinkPeer is NewPeer for either end of the link over one uplink of an edge.
 func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, role Role, owner any) *Peer {
+	n.random.Uint32() // The seeds of the fault tests were chosen with three draws per peer.
 	peer := &Peer{
-		Owner:        owner,
-		node:         n,
-		peerKey:      peerKey{publicKey, uplink},
-		role:         role,
-		trainBucket:  uint16(n.random.Uint32()),
-		steeringByte: uint8(n.bootID + n.createdPeerCount.Add(1)),
-		nextKeyID:    uint8(n.random.Uint32()),
-		link:         link.New(&n.Monitor, n.drawDuration(time.Minute)),
-		lastHeardAt:  n.Now(),
+		Owner:       owner,
+		node:        n,
+		peerKey:     peerKey{uplink, publicKey},
+		role:        role,
+		slotIndex:   uint16(n.bootID+n.createdPeerCount.Add(1)) % slotCount,
+		nextKeyID:   uint8(n.random.Uint32()),
+		link:        link.New(&n.Monitor, n.drawDuration(time.Minute)),
+		lastHeardAt: n.Now(),
 	}
-	peer.timer.queue = n.timerQueues[int(peer.steeringByte)%len(n.timerQueues)]
+	peer.steeringByte = peer.getSteeringByte()
+	peer.timer.queue = n.timerQueues[peer.getHomeWorker()]
 	return peer
 }
 

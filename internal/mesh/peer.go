@@ -55,8 +55,8 @@ type PeerConfig struct {
 
 // peerKey identifies a peer within a node.
 type peerKey struct {
-	publicKey session.PublicKey
 	uplink    wire.Uplink
+	publicKey session.PublicKey
 }
 
 // Peer is another node. Its methods are safe for concurrent use.
@@ -64,20 +64,19 @@ type Peer struct {
 	// Owner is the value given to NewPeer.
 	Owner any
 
-	peerKey
-	node        *Node
-	role        Role
-	trainBucket uint16
-	// steeringByte starts the index of each of the peer's sessions. It selects the workers that
-	// receive them, so a rekey moves no flow to another queue.
-	steeringByte uint8
-
-	// Forwarding reads these without the mutex.
+	// Forwarding reads these without the mutex. They fill the first two cache lines, which seldom change.
 	selection     atomic.Uint64 // link.Selection
-	ipv6Providers atomic.Uint32 // link.ProviderSet
 	current       atomic.Pointer[peerSession]
-	sessions      atomic.Pointer[[]*peerSession] // oldest first
 	connectedAt   atomic.Int64
+	ipv6Providers atomic.Uint32 // link.ProviderSet
+	// slotIndex is below slotCount. Consecutive peers have consecutive ones, which spreads them over the workers.
+	slotIndex    uint16
+	role         Role
+	steeringByte uint8
+	peerKey
+	sessions atomic.Pointer[[]*peerSession] // oldest first
+	node     *Node
+	_        [24]byte
 
 	mutex       sync.Mutex
 	name        string

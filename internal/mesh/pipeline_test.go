@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/mesh/pipeline"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
@@ -25,11 +26,11 @@ type recordSource struct {
 	sequence       uint32
 }
 
-func (s *recordSource) ReadBatch(int, bool) (BatchKind, error) {
+func (s *recordSource) ReadBatch(int, bool) (pipeline.BatchKind, error) {
 	if s.remainingCount--; s.remainingCount < 0 {
-		return BatchEmpty, net.ErrClosed
+		return pipeline.BatchEmpty, net.ErrClosed
 	}
-	return BatchLong, nil
+	return pipeline.BatchLong, nil
 }
 
 func (*recordSource) PrepareBatch(int) {}
@@ -39,7 +40,6 @@ func (s *recordSource) HandleBatch(int) {
 	for range batchRecordCount {
 		value := s.worker.BeginRecord(Hop{Peer: s.peer}, wire.RecordRouted, 100+int(s.sequence)*37%1400)
 		header := stamp.Encode(value)
-		header.SetPayloadID(keys.NewPayloadID(s.worker.Lane(false)))
 		binary.BigEndian.PutUint32(value[len(header):], s.sequence)
 		s.worker.EndSealedRecord(keys)
 		s.sequence++
@@ -47,18 +47,18 @@ func (s *recordSource) HandleBatch(int) {
 	s.worker.Flush()
 }
 
-// rotatingSource keeps every runner active, and gives each a batch in turn.
+// rotatingSource keeps every pipeline goroutine active, and gives each a batch in turn.
 type rotatingSource struct {
-	Source
-	pipeline   *pipeline
+	pipeline.Source
+	pipeline   *pipeline.Pipeline
 	batchCount int
-	kinds      [MaxRunners]BatchKind
+	kinds      [pipeline.MaxGoroutines]pipeline.BatchKind
 	err        error
 }
 
-func (s *rotatingSource) ReadBatch(bufferIndex int, _ bool) (kind BatchKind, _ error) {
-	s.pipeline.maxRunnerIndex.Store(MaxRunners - 1)
-	if s.err == nil && bufferIndex == s.batchCount%MaxRunners {
+func (s *rotatingSource) ReadBatch(bufferIndex int, _ bool) (kind pipeline.BatchKind, _ error) {
+	s.pipeline.SetGoroutineCount(pipeline.MaxGoroutines)
+	if s.err == nil && bufferIndex == s.batchCount%pipeline.MaxGoroutines {
 		s.batchCount++
 		kind, s.err = s.Source.ReadBatch(bufferIndex, false)
 	} else {
@@ -69,19 +69,19 @@ func (s *rotatingSource) ReadBatch(bufferIndex int, _ bool) (kind BatchKind, _ e
 }
 
 func (s *rotatingSource) PrepareBatch(bufferIndex int) {
-	if s.kinds[bufferIndex] != BatchEmpty {
+	if s.kinds[bufferIndex] != pipeline.BatchEmpty {
 		s.Source.PrepareBatch(bufferIndex)
 	}
 }
 
 func (s *rotatingSource) HandleBatch(bufferIndex int) {
-	if s.kinds[bufferIndex] != BatchEmpty {
+	if s.kinds[bufferIndex] != pipeline.BatchEmpty {
 		s.Source.HandleBatch(bufferIndex)
 	}
 }
 
-func runOnAllRunners(t *testing.T, worker *Worker, source Source) {
-	worker.node.coreCount = MaxRunners + 1
+func runOnAllGoroutines(t *testing.T, worker *Worker, source pipeline.Source) {
+	worker.node.cores.Count = pipeline.MaxGoroutines + 1
 	require.ErrorIs(t, worker.RunSource(&rotatingSource{Source: source, pipeline: &worker.pipeline}), net.ErrClosed)
 }
 
@@ -101,12 +101,15 @@ func (h *payloadHandler) HandleRecord(peer *Peer, _ wire.RecordType, value []byt
 	return drop.None
 }
 
-func TestRunnersKeepOrderAndRejectForgedAndReplayedDatagrams(t *testing.T) {
+func TestPipelineKeepsOrderAndRejectsForgedAndReplayedDatagrams(t *testing.T) {
 	const batchCount = 12
 	sender, receiver := connectRecordingNodes(t, "192.0.2.1:1")
 	sender.peer.role, receiver.peer.role = RoleNeighbor, RoleNeighbor
-	runOnAllRunners(t, sender.worker, &recordSource{recordingNode: sender, remainingCount: batchCount})
-	require.Zero(t, sender.worker.trains.pool.activeSize)
+	runOnAllGoroutines(t, sender.worker, &recordSource{recordingNode: sender, remainingCount: batchCount})
+	for index := range pipeline.MaxGoroutines {
+		sender.worker.pipeline.Sink.BeginBatch(index, true)
+	}
+	require.Zero(t, sender.worker.batches.pool.UsedSize())
 
 	// Each train arrives with every datagram corrupt, then intact, and then again.
 	trains, datagramCount := sender.sent, 0
@@ -125,7 +128,7 @@ func TestRunnersKeepOrderAndRejectForgedAndReplayedDatagrams(t *testing.T) {
 		lookupCount.Add(1)
 		return receiver.peer.CurrentSession()
 	}
-	runOnAllRunners(t, receiver.worker, &socketSource{worker: receiver.worker})
+	runOnAllGoroutines(t, receiver.worker, &socketSource{worker: receiver.worker})
 	require.Len(t, handler.sequences, batchCount*batchRecordCount)
 	require.True(t, slices.IsSorted(handler.sequences))
 	require.Positive(t, lookupCount.Load(), "no payload was verified in advance")
@@ -141,7 +144,6 @@ func TestForgedPayloadIsRejectedBetweenVerifiedOnes(t *testing.T) {
 	for sequence, sealingKeys := range []*session.Session{keys, {}, keys} {
 		value := sender.worker.BeginRecord(Hop{Peer: sender.peer}, wire.RecordRouted, 100)
 		header := stamp.Encode(value)
-		header.SetPayloadID(keys.NewPayloadID(0))
 		binary.BigEndian.PutUint32(value[len(header):], uint32(sequence))
 		sender.worker.EndSealedRecord(sealingKeys)
 	}
@@ -152,20 +154,4 @@ func TestForgedPayloadIsRejectedBetweenVerifiedOnes(t *testing.T) {
 	source.PrepareBatch(0)
 	source.HandleBatch(0)
 	require.Equal(t, []uint32{0, 2}, handler.sequences)
-}
-
-func TestRunnersFollowTheLoad(t *testing.T) {
-	var p pipeline
-	now := time.Hour
-	for _, step := range []struct {
-		workTime      time.Duration
-		expectedIndex int
-	}{{loadPerRunner / 2, 0}, {loadPerRunner * 3 / 2, 1}, {10 * loadPerRunner, MaxRunners - 1}, {0, 0}} {
-		for range 20 {
-			now += loadInterval
-			p.workTime = step.workTime
-			p.updateLoad(now)
-		}
-		require.EqualValues(t, step.expectedIndex, p.maxRunnerIndex.Load())
-	}
 }

@@ -64,21 +64,23 @@ func (w *Worker) pollPeer(peer *Peer) {
 	for provider, probe := range w.actions.Probes {
 		for range probe.DatagramCount {
 			hop := Hop{Peer: peer, Provider: wire.ProviderID(provider), IsExpedited: true}
-			w.writeProbe(w.trains.addTrain(hop), probe, &result.acks)
+			w.writeProbe(w.batches.addBatch(hop), probe, &result.acks)
 			probe = link.Probe{Request: probe.Request}
 		}
 	}
 	for provider, probes := range w.actions.Bursts {
 		if probes.DatagramCount > 0 {
-			w.trains.addTrain(Hop{Peer: peer, Provider: wire.ProviderID(provider), IsExpedited: true}).fillWithProbes(probes)
+			burst := w.batches.addBatch(Hop{Peer: peer, Provider: wire.ProviderID(provider), IsExpedited: true})
+			burst.probeRequest = probes.Request
+			burst.Pad(probes.DatagramCount, wire.HeaderSize+wire.TagSize)
 		}
 	}
 	if current := peer.CurrentSession(); current != nil && w.actions.Relayed.DatagramCount > 0 {
-		relayed := &w.relayedTrain
-		relayed.reset(Hop{Peer: peer})
+		relayed := &w.relayedBatch
+		relayed.reset(&w.batches.pool, Hop{Peer: peer})
 		w.writeProbe(relayed, w.actions.Relayed, &result.acks)
-		relayed.finish(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)}).seal(&w.decoder.scratch)
-		w.backbone.RelayDatagram(peer, relayed.buffer)
+		relayed.reserveCounters(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)})
+		w.backbone.RelayDatagram(peer, relayed.seal(&w.decoder.scratch).Data)
 	}
 	if result.initiation != nil && peer.role == RoleNeighbor && peer.Selection().State() == health.Down && w.AdmitControl(peer, scheduler.Liveness) {
 		w.backbone.RelayDatagram(peer, result.initiation)
@@ -100,7 +102,10 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 	}
 	actions := &w.actions
 	peer.link.Poll(w.now, w.readAt, actions)
-	previous := link.Selection(peer.selection.Swap(uint64(actions.Selection)))
+	previous := peer.Selection()
+	if previous != actions.Selection { // A store would take the cache line from all workers.
+		peer.selection.Store(uint64(actions.Selection))
+	}
 	result.hasChanged = previous.State() != actions.Selection.State() || peer.qualities != actions.States ||
 		previous.IsPeerRecovering() != actions.Selection.IsPeerRecovering() || previous.IsUnresponsive() != actions.Selection.IsUnresponsive() ||
 		previous.IsProbeOverdue() != actions.Selection.IsProbeOverdue()
@@ -124,17 +129,16 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 	return true
 }
 
-func (w *Worker) writeProbe(carrier *train, probe link.Probe, acks *ackSet) {
+func (w *Worker) writeProbe(carrier *outboundBatch, probe link.Probe, acks *ackSet) {
 	carrier.probeRequest, carrier.isDeferrable = probe.Request, probe.IsDeferrable && !probe.IsPadded
 	for provider := range probe.Acks.All() {
-		acks[provider].Encode(carrier.appendRecord(wire.RecordAck, wire.AckSize))
+		acks[provider].Encode(carrier.AppendRecord(wire.RecordAck, wire.AckSize))
 	}
 	if probe.WithStatus && w.backbone != nil {
 		w.scratch = w.backbone.AppendStatus(w.scratch[:0], carrier.hop.Peer)
-		copy(carrier.appendRecord(wire.RecordStatus, len(w.scratch)), w.scratch)
+		copy(carrier.AppendRecord(wire.RecordStatus, len(w.scratch)), w.scratch)
 	}
 	if probe.IsPadded {
-		carrier.datagramSize = getFullSize(carrier.hop)
-		carrier.padDatagram()
+		carrier.Pad(1, getFullSize(carrier.hop))
 	}
 }

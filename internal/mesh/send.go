@@ -2,15 +2,24 @@ package mesh
 
 import (
 	"encoding/binary"
+	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// maxMessagesPerSendTime bounds the error of a header's send time. Each message takes the kernel
-// several microseconds, which the paths of the later ones would measure as delay.
-const maxMessagesPerSendTime = 8
+const (
+	// maxMessagesPerSendTime bounds the error of a header's send time. Each message takes the kernel
+	// several microseconds, which the paths of the later ones would measure as delay.
+	maxMessagesPerSendTime = 8
+
+	// A send costs more than all other work on a packet. So a busy worker holds packets that are not
+	// expedited for up to this long, and those to one peer share a send (journal/peer-owners.md).
+	maxHoldTime     = 2 * time.Millisecond
+	maxBulkHoldTime = 4 * time.Millisecond
+)
 
 // Hop says where and how to send a record.
 type Hop struct {
@@ -20,6 +29,8 @@ type Hop struct {
 	// IsTraffic marks a customer packet. Its path is acknowledged sooner than an idle one, so the
 	// cost of fast failure detection follows the traffic and not the size of the mesh.
 	IsTraffic bool
+	// IsBulk marks a customer packet that may be held for longer.
+	IsBulk bool
 }
 
 func (h Hop) getAckRequest() wire.AckRequest {
@@ -34,54 +45,86 @@ func (h Hop) getAckRequest() wire.AckRequest {
 
 // BeginRecord returns the space for a record's value, which the caller fills before EndRecord.
 func (w *Worker) BeginRecord(hop Hop, recordType wire.RecordType, valueSize int) []byte {
-	if w.trains.isFull() {
-		w.sendTrains((len(w.trains.others) + 3) / 4)
+	if hop.IsExpedited || !hop.IsTraffic {
+		return w.beginOwnRecord(hop, recordType, valueSize, 0)
 	}
-	w.trains.current = w.trains.findTrain(w.now, hop, valueSize)
-	return w.trains.current.beginRecord(recordType, valueSize)
+	holdTime := maxHoldTime
+	if hop.IsBulk {
+		holdTime = maxBulkHoldTime
+	}
+	// The turn that sends the record may start a turnInterval after it is due.
+	dueAt := w.now + min(holdTime-turnInterval, w.holdLimit)
+	if owner := w.selectOwner(hop.Peer, valueSize); owner != w.index || w.handoff.hasOwnBacklog {
+		return w.beginHandoff(owner, handoffItem{hop: hop, recordType: recordType, dueAt: dueAt}, valueSize)
+	}
+	return w.beginOwnRecord(hop, recordType, valueSize, dueAt)
+}
+
+func (w *Worker) beginOwnRecord(hop Hop, recordType wire.RecordType, valueSize int, dueAt time.Duration) []byte {
+	if w.batches.isFull() {
+		w.sendBatches(link.Never, (len(w.batches.held)+3)/4)
+	}
+	w.openBatch = w.batches.findBatch(hop, valueSize, dueAt)
+	return w.openBatch.BeginRecord(recordType, valueSize)
 }
 
 // EndRecord completes the record of the last BeginRecord.
-func (w *Worker) EndRecord() { w.trains.current.endRecord() }
+func (w *Worker) EndRecord() { w.EndSealedRecord(nil) }
 
-// EndSealedRecord is EndRecord for a wire.RecordRouted whose payload keys must seal. Its route header
-// must have the wire.PayloadID.
-func (w *Worker) EndSealedRecord(keys *session.Session) { w.trains.current.endUnsealedRecord(keys) }
+// EndSealedRecord is EndRecord for a wire.RecordRouted. Unless keys is nil, they give the route
+// header its wire.PayloadID and seal the payload.
+func (w *Worker) EndSealedRecord(keys *session.Session) {
+	switch batch := w.openBatch; {
+	case batch == nil:
+		w.handoff.openItem.payloadKeys = keys
+	case keys == nil:
+		batch.EndRecord()
+	default:
+		batch.EndSealedRecord(keys, w.Lane(batch.hop.IsExpedited))
+	}
+}
 
-// SendRecord queues a copy of value until Flush.
+// SendRecord queues a copy of value.
 func (w *Worker) SendRecord(hop Hop, recordType wire.RecordType, value []byte) {
 	copy(w.BeginRecord(hop, recordType, len(value)), value)
 	w.EndRecord()
 }
 
-// Flush seals and sends every queued record, expedited ones first. Nothing waits for a datagram to
-// fill: batches form only when packets arrive faster than the worker wakes.
-func (w *Worker) Flush() { w.sendTrains(len(w.trains.others)) }
+// Flush seals and sends all of the worker's GSO batches, expedited ones first.
+func (w *Worker) Flush() { w.sendBatches(link.Never, len(w.batches.held)) }
 
-// sendTrains sends the expedited trains and the oldest otherCount of the others.
-func (w *Worker) sendTrains(otherCount int) {
-	if len(w.trains.expedited)+otherCount+len(w.messages) == 0 {
+// sendBatches sends the expedited GSO batches, and up to maxCount others that are due by limit. It
+// returns when the next one is due.
+func (w *Worker) sendBatches(limit time.Duration, maxCount int) time.Duration {
+	nextDueAt := w.batches.selectDue(limit, maxCount)
+	w.sendDueBatches()
+	return nextDueAt
+}
+
+func (w *Worker) sendDueBatches() {
+	if len(w.batches.due)+len(w.messages) == 0 {
 		return
 	}
 	w.now = w.node.Now()
-	for _, trains := range [...][]*train{w.trains.expedited, w.trains.others[:otherCount]} {
-		for _, next := range trains {
-			switch finished, ok := w.finishTrain(next); {
-			case ok && w.runner != nil && !next.hop.IsExpedited:
-				w.runner.addTrain(finished)
-				w.trains.pool.activeSize -= cap(next.buffer)
-				next.buffer = nil
-			case ok:
-				w.messages = append(w.messages, finished.seal(&w.decoder.scratch))
-			}
-			if len(w.messages) >= maxMessagesPerSendTime {
-				w.sendMessages()
-				w.now = w.node.Now()
-			}
+	finished := w.batches.due[:0]
+	for _, batch := range w.batches.due {
+		w.batches.closeBatch(batch)
+		switch {
+		case !w.finishBatch(batch):
+			w.node.Drops.Add(drop.NoSession, batch.RecordCount())
+		case w.output != nil && !batch.hop.IsExpedited:
+			w.output.batches = append(w.output.batches, batch)
+			continue
+		default:
+			w.messages = append(w.messages, batch.seal(&w.decoder.scratch))
+		}
+		if finished = append(finished, batch); len(w.messages) >= maxMessagesPerSendTime {
+			w.sendMessages()
+			w.now = w.node.Now()
 		}
 	}
 	w.sendMessages()
-	w.trains.removeSent(otherCount)
+	w.batches.due = w.batches.releaseBatches(finished)
 }
 
 func (w *Worker) sendMessages() {
@@ -89,37 +132,50 @@ func (w *Worker) sendMessages() {
 	w.messages = w.messages[:0]
 }
 
-func (w *Worker) finishTrain(finished *train) (_ finishedTrain, ok bool) {
-	hop := finished.hop
+// discardHeldBatches follows a pause, during which the packets may have been forbidden.
+func (w *Worker) discardHeldBatches() {
+	for _, batch := range w.batches.held {
+		w.batches.closeBatch(batch)
+		w.node.Drops.Add(drop.ReceiveOverflow, batch.RecordCount())
+	}
+	w.batches.held = w.batches.releaseBatches(w.batches.held)
+}
+
+// finishBatch accounts for batch and reserves its counters. It returns false if the peer has no session or address.
+func (w *Worker) finishBatch(batch *outboundBatch) bool {
+	hop := batch.hop
 	peer := hop.Peer
 	peer.mutex.Lock()
 	keys, address := peer.CurrentSession(), peer.addresses[hop.Provider]
 	if keys == nil || !address.Remote.IsValid() {
 		peer.mutex.Unlock()
-		w.node.Drops.Add(drop.NoSession, finished.recordCount)
-		return finishedTrain{}, false
+		return false
 	}
-	// Other lanes are the first to be dropped under overload, so they carry no acknowledgements.
-	if hop.IsExpedited && finished.getFreeSize() >= wire.RecordHeaderSize+wire.AckSize {
+	// Other sequence spaces are the first to be dropped under overload, so they carry no acknowledgements.
+	if hop.IsExpedited && batch.FitsLastDatagram(wire.AckSize) {
 		if ack, ok := peer.link.TakeAck(w.now, hop.Provider); ok {
-			ack.Encode(finished.appendRecord(wire.RecordAck, wire.AckSize))
+			ack.Encode(batch.AppendRecord(wire.RecordAck, wire.AckSize))
 		}
 	}
-	wireBytes := len(finished.buffer) + wire.TagSize + finished.datagramCount*peer.getOverhead(hop.Provider)
+	wireBytes := batch.Size() + batch.DatagramCount()*peer.getOverhead(hop.Provider)
 	pollAt := peer.link.RecordSend(w.now, hop.Provider, hop.getAckRequest(), wireBytes)
 	peer.mutex.Unlock()
 
 	if w.backbone != nil {
-		if offset, isDue := w.backbone.RecordSend(hop, wireBytes); isDue && finished.getFreeSize() >= wire.RecordHeaderSize+wire.PortOffsetSize {
-			binary.BigEndian.PutUint32(finished.appendRecord(wire.RecordPortOffset, wire.PortOffsetSize), offset)
+		if offset, isDue := w.backbone.RecordSend(hop, wireBytes); isDue && batch.FitsLastDatagram(wire.PortOffsetSize) {
+			binary.BigEndian.PutUint32(batch.AppendRecord(wire.RecordPortOffset, wire.PortOffsetSize), offset)
 		}
 	}
+	if w.load.offerCount > 0 && peer.role == RoleSite && !hop.IsExpedited {
+		w.offerSite(peer)
+	}
 	w.startTimer(peer, pollAt)
-	return finished.finish(keys, address, wire.Header{
-		AckRequest:   max(hop.getAckRequest(), finished.probeRequest),
-		IsDeferrable: finished.isDeferrable,
+	batch.reserveCounters(keys, address, wire.Header{
+		AckRequest:   max(hop.getAckRequest(), batch.probeRequest),
+		IsDeferrable: batch.isDeferrable,
 		Provider:     hop.Provider,
 		Lane:         w.Lane(hop.IsExpedited),
 		SendTime:     wire.NewTimestamp(w.now),
-	}), true
+	})
+	return true
 }

@@ -3,20 +3,23 @@ package mesh
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/mesh/pipeline"
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
-// A batch is long if its messages have a mean size of minLongTrainSize. Shorter ones take longer to
-// handle than to verify and seal, so more runners would mostly wait for each other.
-const minLongTrainSize = 16 << 10
+// A batch is long if its messages have a mean size of minLongMessageSize. Shorter ones take longer to
+// handle than to verify and seal, so more pipeline goroutines would mostly wait for each other.
+const minLongMessageSize = 16 << 10
 
 // socketSource is the Source of a worker that receives.
 type socketSource struct {
 	worker *Worker
 	// buffers is nil for a Conn with one set of buffers.
 	buffers udpio.BufferSelector
+	// pacer is nil for a Conn without real sockets.
+	pacer   udpio.Pacer
 	wakeAt  time.Duration
-	batches [MaxRunners]socketBatch
+	batches [pipeline.MaxGoroutines]socketBatch
 }
 
 type socketBatch struct {
@@ -29,30 +32,44 @@ type socketBatch struct {
 func (w *Worker) run() error {
 	source := &socketSource{worker: w}
 	source.buffers, _ = w.conn.(udpio.BufferSelector)
+	source.pacer, _ = w.conn.(udpio.Pacer)
 	return w.RunSource(source)
 }
 
-func (s *socketSource) ReadBatch(bufferIndex int, mayWait bool) (_ BatchKind, err error) {
+func (s *socketSource) ReadBatch(bufferIndex int, mayWait bool) (_ pipeline.BatchKind, err error) {
 	batch, node := &s.batches[bufferIndex], s.worker.node
-	var timeout time.Duration
-	if mayWait {
-		timeout = max(s.wakeAt-node.Now(), 0)
-	}
 	if s.buffers != nil {
 		s.buffers.SelectBuffers(bufferIndex)
 	}
-	if batch.messages, err = s.worker.conn.Receive(timeout); len(batch.messages) == 0 {
-		return BatchEmpty, err
+	if batch.messages, err = s.receiveMessages(mayWait); len(batch.messages) == 0 {
+		return pipeline.BatchEmpty, err
 	}
 	batch.receivedAt = node.Now()
 	totalSize := 0
 	for index := range batch.messages {
 		totalSize += len(batch.messages[index].Data)
 	}
-	if totalSize >= len(batch.messages)*minLongTrainSize && s.buffers != nil {
-		return BatchLong, nil
+	if totalSize >= len(batch.messages)*minLongMessageSize && s.buffers != nil {
+		return pipeline.BatchLong, nil
 	}
-	return BatchOrdinary, nil
+	return pipeline.BatchOrdinary, nil
+}
+
+func (s *socketSource) receiveMessages(mayWait bool) ([]udpio.Message, error) {
+	w := s.worker
+	timeout := s.wakeAt - w.node.Now()
+	switch {
+	case !mayWait || timeout <= 0:
+	case s.pacer != nil && w.load.isBusy.Load():
+		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval)
+	default:
+		w.handoff.isWaiting.Store(true)
+		defer w.handoff.isWaiting.Store(false)
+		if !w.hasHandoffs() {
+			return w.conn.Receive(timeout)
+		}
+	}
+	return w.conn.Receive(0)
 }
 
 func (s *socketSource) PrepareBatch(bufferIndex int) {
@@ -65,7 +82,9 @@ func (s *socketSource) PrepareBatch(bufferIndex int) {
 
 func (s *socketSource) HandleBatch(bufferIndex int) {
 	if batch := &s.batches[bufferIndex]; batch.isDecoded {
-		s.wakeAt, batch.isDecoded = s.worker.processDecodedBatch(batch.messages, &batch.decoder, batch.receivedAt), false
+		s.worker.beginTurn(batch.messages)
+		s.worker.handleMessages(batch.messages, &batch.decoder, batch.receivedAt)
+		s.wakeAt, batch.isDecoded = s.worker.finishTurn(), false
 	} else {
 		s.wakeAt = s.worker.ProcessBatch(batch.messages)
 	}

@@ -2,10 +2,13 @@ package mesh
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh/pipeline"
+	"vasterline.dev/vasterline/internal/mesh/spsc"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -14,11 +17,8 @@ import (
 
 const (
 	maxSleep = time.Minute
-
-	// While a worker has a backlog, a train that is not expedited collects records for as long as
-	// the backlog already delays them, up to maxTrainHold. A send costs more than all other work on
-	// a packet (journal/forwarding-designs.md).
-	maxTrainHold = 16 * time.Millisecond
+	// maxSendsPerTurn bounds the time that expedited packets wait for the GSO batches of others.
+	maxSendsPerTurn = 64
 )
 
 // Handler is the PoP's or edge's part of a Worker. It is called on the worker's goroutine with no
@@ -63,18 +63,25 @@ type Worker struct {
 	// The worker has read all that arrived until readAt. batchStartedAt is the first now of its last batch.
 	readAt, batchStartedAt time.Duration
 
-	pipeline pipeline
-	// runner seals and sends the batch's trains that are not expedited. If it is nil, the worker does.
-	runner  *runner
+	// holdLimit bounds the time for which the packets of this batch are held.
+	holdLimit time.Duration
+	load      workerLoad
+	handoff   handoff
+
+	pipeline pipeline.Pipeline
+	// output takes the GSO batches that are not expedited, while the pipeline has several goroutines.
+	output  *pipelineOutput
 	decoder decoder
 	// payloadKeys is set while a record is handled whose payload a decoder has verified with it.
-	payloadKeys   *session.Session
-	trains        trainSet
+	payloadKeys *session.Session
+	batches     batchSet
+	// openBatch has the record between BeginRecord and EndRecord, unless that is for another worker.
+	openBatch     *outboundBatch
 	messages      []udpio.Message
 	duePeers      []*Peer
 	actions       link.Actions
 	scratch       []byte
-	relayedTrain  train
+	relayedBatch  outboundBatch
 	sequencer     redundancy.Sequencer
 	joinedRecord  []byte
 	overflowCount uint64
@@ -90,8 +97,13 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 	}
 	worker.sequencer = redundancy.NewSequencer(rand.Uint64()) // A seeded Environment may repeat after a restart.
 	worker.backbone, _ = handler.(BackboneHandler)
-	worker.trains.initialize(worker.backbone != nil)
-	worker.relayedTrain.pool = &worker.trains.pool
+	worker.batches.slots = []peerSlot{{owner: uint8(index)}}
+	if worker.backbone != nil {
+		worker.batches.slots = slices.Repeat(worker.batches.slots, slotCount)
+	}
+	if n.owners != nil {
+		worker.handoff.queues = make([]spsc.Queue[handoffItem], len(n.timerQueues))
+	}
 	n.workers = append(n.workers, worker)
 	return worker
 }
@@ -107,12 +119,22 @@ func (w *Worker) Wake() { w.conn.Wake() }
 
 // ProcessBatch is one turn of the worker's loop. It returns when the worker must run next.
 func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
-	w.now = w.node.Now()
-	w.decoder.decodeMessages(w.node, messages)
-	return w.processDecodedBatch(messages, &w.decoder, w.now)
+	receivedAt := w.node.Now()
+	w.now = receivedAt
+	w.beginTurn(messages)
+	// Expedited messages come first, and their packets leave before the others are even verified.
+	expeditedCount := 0
+	for expeditedCount < len(messages) && wire.IsExpedited(messages[expeditedCount].Data) {
+		expeditedCount++
+	}
+	for _, part := range [...][]udpio.Message{messages[:expeditedCount], messages[expeditedCount:]} {
+		w.decoder.decodeMessages(w.node, part)
+		w.handleMessages(part, &w.decoder, receivedAt)
+	}
+	return w.finishTurn()
 }
 
-func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder, receivedAt time.Duration) time.Duration {
+func (w *Worker) beginTurn(messages []udpio.Message) {
 	if overflowCount := w.conn.OverflowCount(); overflowCount != w.overflowCount {
 		w.node.Drops.Add(drop.ReceiveOverflow, int(overflowCount-w.overflowCount))
 		w.node.Monitor.RecordOverflow(w.now)
@@ -124,30 +146,50 @@ func (w *Worker) processDecodedBatch(messages []udpio.Message, decoded *decoder,
 			backlog = max(backlog, messages[index].Age)
 		}
 	}
-	if len(decoded.datagrams) > 0 {
-		w.recordQueueingDelay(decoded.datagrams[0].header, messages[0].Age)
+	if len(messages) > 0 {
+		first, _, _ := wire.ParseHeader(messages[0].Data)
+		w.recordQueueingDelay(first, messages[0].Age)
+	}
+	if w.now-w.batchStartedAt > maxMessageAge {
+		w.discardHeldBatches()
 	}
 	// A worker that is late for its timers may have stalled between the reads of two sockets.
 	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
 	w.batchStartedAt = w.now
-	hold := min(backlog, maxTrainHold)
-	if w.runner != nil { // Its trains are long already.
-		hold = 0
+	if w.backbone != nil {
+		w.recordMessages(len(messages))
 	}
+	// A slow core has a backlog before it is busy, and may hold packets for as long as that delays them.
+	if w.holdLimit = backlog; w.output != nil {
+		w.holdLimit = 0 // The GSO batches are long already.
+	} else if w.load.isBusy.Load() {
+		w.holdLimit = maxBulkHoldTime
+	}
+}
+
+func (w *Worker) handleMessages(messages []udpio.Message, decoded *decoder, receivedAt time.Duration) {
 	w.receiveMessages(messages, decoded.datagrams, receivedAt)
 	decoded.truncateDatagrams(0)
-	w.sendTrains(w.trains.countDueTrains(w.now - hold))
+	w.publishHandoffs()
+	w.sendDueBatches()
+}
+
+func (w *Worker) finishTurn() time.Duration {
+	if w.holdLimit == 0 {
+		w.sendBatches(w.now, len(w.batches.held))
+	}
 	w.pollDuePeers()
 	wakeAt := min(w.handler.FinishBatch(), w.now+maxSleep)
 	if w.backbone != nil { // Deferrable probes do not wake it.
 		wakeAt = min(wakeAt, link.RoundUpToSlowTick(w.now))
 	}
-	w.sendTrains(w.trains.countDueTrains(w.now - hold))
-	wakeAt = w.timers.planWake(wakeAt)
-	if len(w.trains.others) > 0 {
-		return w.now
+	w.publishHandoffs()
+	hasMore := w.takeHandoffs()
+	sendAt := w.sendBatches(w.now, maxSendsPerTurn)
+	if w.releaseHandoffs(); hasMore {
+		sendAt = w.now
 	}
-	return wakeAt
+	return min(w.timers.planWake(wakeAt), sendAt)
 }
 
 // schedulePoll polls peer by deadline: in this batch if the deadline has passed.

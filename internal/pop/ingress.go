@@ -153,7 +153,6 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 		binary.BigEndian.PutUint32(payload, uint32(packet.source))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
 		packet.Encode(payload[wire.DestinationSize:])
-		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))
 		w.EndSealedRecord(keys)
 	}
 	return reason

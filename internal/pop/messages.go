@@ -139,7 +139,6 @@ func (w *worker) sealMessage(stamp *wire.Stamp, message wire.Message, data ...by
 	w.scratch = append(wire.AppendMessage(w.scratch[:0], message), data...)
 	if header, payload, _ := w.beginRouted(stamp, len(w.scratch)+wire.TagSize); header != nil {
 		copy(payload, w.scratch)
-		header.SetPayloadID(keys.NewPayloadID(w.Lane(stamp.Service == wire.ServiceExpedited)))
 		w.EndSealedRecord(keys)
 	}
 }

@@ -74,5 +74,6 @@ func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 		Provider:    provider,
 		IsExpedited: header.Service() == wire.ServiceExpedited,
 		IsTraffic:   header.Kind() == wire.PayloadPacket,
+		IsBulk:      header.Service() == wire.ServiceBulk,
 	}
 }

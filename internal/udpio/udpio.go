@@ -54,6 +54,13 @@ type BufferSelector interface {
 	SelectBuffers(index int)
 }
 
+// Pacer is a Conn for a worker that is too busy to be woken for each message.
+type Pacer interface {
+	// PauseBetweenReads sleeps until interval after the last Receive, unless that has left messages
+	// behind, and returns for how long. Neither messages nor Wake need end it.
+	PauseBetweenReads(interval time.Duration) time.Duration
+}
+
 // Rebinder is a Conn with one socket per address, which it can replace. Any goroutine may call it.
 type Rebinder interface {
 	// Rebind replaces a socket. An ephemeral port changes.

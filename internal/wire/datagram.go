@@ -49,6 +49,11 @@ func IsDeferrable(datagram []byte) bool {
 	return len(datagram) > 0 && datagram[0]>>2 == Version<<2
 }
 
+// IsExpedited reports whether the receiver of datagram serves it first.
+func IsExpedited(datagram []byte) bool {
+	return len(datagram) > LaneOffset && Lane(datagram[LaneOffset]).IsExpedited()
+}
+
 // ParseDatagramType returns DatagramInvalid for an empty datagram or another version.
 func ParseDatagramType(datagram []byte) DatagramType {
 	if len(datagram) == 0 || datagram[0]>>4 != Version {

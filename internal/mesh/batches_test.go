@@ -61,10 +61,13 @@ func (*recordingNode) OverflowCount() uint64      { return 0 }
 func (*recordingNode) HandleLinkChange(*Peer)     {}
 func (*recordingNode) FinishBatch() time.Duration { return link.Never }
 
-func newRecordingNode(key *ecdh.PrivateKey, keys *session.Session, remote string) *recordingNode {
+func newRecordingNode(key *ecdh.PrivateKey, keys *session.Session, remote string, workerCount int) *recordingNode {
 	n := &recordingNode{}
-	node := NewNode(Options{PrivateKey: key, Conns: []udpio.Conn{n}})
-	n.worker, n.peer = node.AddWorker(n), node.NewPeer(session.PublicKey{}, RoleUplink, nil)
+	node := NewNode(Options{PrivateKey: key, Conns: slices.Repeat([]udpio.Conn{n}, workerCount)})
+	for range workerCount {
+		node.AddWorker(n)
+	}
+	n.worker, n.peer = node.workers[0], node.NewPeer(session.PublicKey{}, RoleUplink, nil)
 	n.peer.setAddress(0, Address{Remote: netip.MustParseAddrPort(remote)})
 	established := &peerSession{Session: keys}
 	n.peer.addSession(node.Now(), established)
@@ -83,7 +86,7 @@ func connectRecordingNodes(t *testing.T, remote string) (sender, receiver *recor
 	require.NoError(t, err)
 	initiator, err := initiating.ReadResponse(response)
 	require.NoError(t, err)
-	return newRecordingNode(key, initiator, remote), newRecordingNode(key, responder, remote)
+	return newRecordingNode(key, initiator, remote, 1), newRecordingNode(key, responder, remote, 1)
 }
 
 // splitTrains cuts trains at random datagram boundaries, as a network and GRO do.
@@ -169,22 +172,24 @@ func FuzzReceive(f *testing.F) {
 func TestOnlyBacklogHoldsTrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender, _ := connectRecordingNodes(t, "192.0.2.1:1")
-		worker, backlog := sender.worker, []udpio.Message{{HasBacklog: true, Age: 2 * maxTrainHold}}
+		worker, backlog := sender.worker, []udpio.Message{{HasBacklog: true, Age: 2 * maxHoldTime}}
 		worker.ProcessBatch(nil)
 		queueRecord := func(isExpedited bool) {
-			worker.SendRecord(Hop{Peer: sender.peer, IsExpedited: isExpedited}, wire.RecordRouted, []byte{1})
+			worker.SendRecord(Hop{Peer: sender.peer, IsExpedited: isExpedited, IsTraffic: true}, wire.RecordRouted, []byte{1})
 		}
+		worker.ProcessBatch(backlog)
 		queueRecord(false)
 		queueRecord(true)
-		require.Equal(t, worker.Now(), worker.ProcessBatch(backlog), "the worker must not sleep on a held train")
+		require.LessOrEqual(t, worker.ProcessBatch(backlog), worker.Now()+maxHoldTime)
 		require.Len(t, sender.sent, 1)
 		require.True(t, wire.Lane(sender.sent[0].Data[wire.LaneOffset]).IsExpedited())
 
-		time.Sleep(maxTrainHold)
+		time.Sleep(maxHoldTime)
 		queueRecord(false)
 		worker.ProcessBatch(backlog)
 		require.Len(t, sender.sent, 2)
 
+		worker.ProcessBatch(nil)
 		queueRecord(false)
 		require.Greater(t, worker.ProcessBatch(nil), worker.Now())
 		require.Len(t, sender.sent, 3)
@@ -193,13 +198,13 @@ func TestOnlyBacklogHoldsTrains(t *testing.T) {
 
 func TestTrainMemoryIsBoundedAndOrderKept(t *testing.T) {
 	sender, receiver := connectRecordingNodes(t, "192.0.2.1:1")
-	const recordCount = 3 * maxActiveSize / 1000
+	const recordCount = 3 * maxBufferSize / 1000
 	for index := range recordCount {
 		sender.worker.SendRecord(Hop{Peer: sender.peer}, wire.RecordRouted, bytes.Repeat([]byte{byte(index)}, 1000))
-		require.LessOrEqual(t, sender.worker.trains.pool.activeSize, maxActiveSize+1<<16)
+		require.LessOrEqual(t, sender.worker.batches.pool.UsedSize(), maxBufferSize+1<<16)
 	}
 	sender.worker.Flush()
-	require.Zero(t, sender.worker.trains.pool.activeSize)
+	require.Zero(t, sender.worker.batches.pool.UsedSize())
 	receiver.worker.ProcessBatch(sender.sent)
 	require.Len(t, receiver.values, recordCount)
 	for index, value := range receiver.values {

@@ -1,0 +1,59 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	loadInterval = 32 * time.Millisecond
+	// A worker that receives busyMessageRate messages a second would spend about half of a core on
+	// wake-ups and single sends. It is then busy for at least minBusyTime: it polls every turnInterval
+	// instead of waiting for its sockets, holds packets, and hands them to the owners of their peers.
+	busyMessageRate = 25_000
+	minBusyTime     = 250 * time.Millisecond
+	turnInterval    = 200 * time.Microsecond
+)
+
+// workerLoad measures one worker, in intervals.
+type workerLoad struct {
+	intervalStart time.Duration
+	// These are totals of the current interval.
+	messageCount int
+	idleTime     time.Duration
+	busyUntil    time.Duration
+	// offerCount is how many more sites the worker may offer to others in this interval.
+	offerCount int
+
+	// Other workers read these.
+	_      cpu.CacheLinePad
+	isBusy atomic.Bool
+	// meanIdleTime is the moving average of idleTime.
+	meanIdleTime atomic.Int64
+	_            cpu.CacheLinePad
+}
+
+// recordMessages counts the messages of a batch, and starts the next interval when it is due.
+func (w *Worker) recordMessages(count int) {
+	m := &w.load
+	elapsed := w.now - m.intervalStart
+	if m.messageCount += count; elapsed < loadInterval {
+		return
+	}
+	// Owners change with isBusy, so half of the rate keeps a worker busy.
+	rate, wasBusy := float64(m.messageCount)/elapsed.Seconds(), m.isBusy.Load()
+	if rate >= busyMessageRate || wasBusy && rate >= busyMessageRate/2 {
+		m.busyUntil = w.now + minBusyTime
+	}
+	switch isBusy := w.now < m.busyUntil; {
+	case isBusy && !wasBusy:
+		w.node.cores.AddBusy(1)
+	case wasBusy && !isBusy:
+		w.node.cores.AddBusy(-1)
+	}
+	m.isBusy.Store(w.now < m.busyUntil)
+	m.meanIdleTime.Store((m.meanIdleTime.Load() + int64(min(m.idleTime, loadInterval))) / 2)
+	m.intervalStart, m.messageCount, m.idleTime, m.offerCount = w.now, 0, 0, offersPerInterval
+}
