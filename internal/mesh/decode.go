@@ -45,7 +45,7 @@ func (d *decoder) decodeMessage(node *Node, message *udpio.Message) {
 		}
 		isNext := offset > 0 && previous.isAuthentic && current.header.Follows(&previous.header)
 		if current.session = previous.session; !isNext {
-			current.session = lookUp(&node.sessions, node.sessions.byIndex, current.header.Session)
+			current.session = node.sessions.findSession(current.header.Session)
 		}
 		keys := current.session
 		current.isAuthentic = keys != nil && keys.VerifyDatagram(current.header, keys.peer.role.getProtection(), message.Data[offset:end], &d.scratch)

@@ -120,7 +120,7 @@ func (h *handshaker) enqueueResponse(datagram []byte) drop.Reason {
 	table := &h.node.sessions
 	peer := lookUp(table, table.initiators, index)
 	if peer == nil {
-		if lookUp(table, table.byIndex, index) != nil {
+		if table.findSession(index) != nil {
 			return drop.None // The same response has arrived on another provider.
 		}
 		return drop.UnknownSession

@@ -98,7 +98,7 @@ func NewNode(options Options) *Node {
 		cores:       pipeline.Cores{Count: runtime.GOMAXPROCS(0)},
 		startTime:   time.Now(),
 		clockOrigin: time.Hour + time.Duration(random.Uint32())*time.Microsecond,
-		sessions:    newSessionTable(),
+		sessions:    newSessionTable(options.AdmitPeer != nil),
 		peers:       map[peerKey]*Peer{},
 	}
 	for _, conn := range options.Conns {
@@ -160,7 +160,6 @@ func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, ro
 		link:        link.New(&n.Monitor, n.drawDuration(time.Minute)),
 		lastHeardAt: n.Now(),
 	}
-	peer.steeringByte = peer.getSteeringByte()
 	peer.timer.queue = n.timerQueues[peer.getHomeWorker()]
 	return peer
 }

@@ -70,9 +70,8 @@ type Peer struct {
 	connectedAt   atomic.Int64
 	ipv6Providers atomic.Uint32 // link.ProviderSet
 	// slotIndex is below slotCount. Consecutive peers have consecutive ones, which spreads them over the workers.
-	slotIndex    uint16
-	role         Role
-	steeringByte uint8
+	slotIndex uint16
+	role      Role
 	peerKey
 	sessions atomic.Pointer[[]*peerSession] // oldest first
 	node     *Node

@@ -3,6 +3,7 @@ package mesh
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
@@ -30,6 +31,9 @@ const (
 type peerSession struct {
 	*session.Session
 	peer *Peer
+	// index is Local.Index, and next chains the sessions of one bucket of the sessionTable.
+	index uint32
+	next  atomic.Pointer[peerSession]
 	// isConfirmed means that the peer is known to hold the keys.
 	isConfirmed bool
 	createdAt   time.Duration
@@ -45,21 +49,44 @@ type peerSession struct {
 
 // sessionTable finds the session or handshake that a datagram belongs to.
 type sessionTable struct {
+	// buckets finds a session by its index. Only writers need the mutex for it.
+	buckets       []atomic.Pointer[peerSession]
 	mutex         sync.RWMutex
-	byIndex       map[uint32]*peerSession
 	byRemoteIndex map[uint32]*peerSession
 	byInitiation  map[string]*peerSession
 	// initiators holds the peers that owe a response, by the index in the initiation.
 	initiators map[uint32]*Peer
 }
 
-func newSessionTable() sessionTable {
+func newSessionTable(hasManyPeers bool) sessionTable {
+	bucketCount := 16
+	if hasManyPeers {
+		bucketCount = 4096
+	}
 	return sessionTable{
-		byIndex:       map[uint32]*peerSession{},
+		buckets:       make([]atomic.Pointer[peerSession], bucketCount),
 		byRemoteIndex: map[uint32]*peerSession{},
 		byInitiation:  map[string]*peerSession{},
 		initiators:    map[uint32]*Peer{},
 	}
+}
+
+// findPointer returns the pointer to the session with index, or the nil one that ends its bucket.
+func (t *sessionTable) findPointer(index uint32) (*atomic.Pointer[peerSession], *peerSession) {
+	pointer := &t.buckets[int(index>>8)&(len(t.buckets)-1)] // These bits are random.
+	for {
+		found := pointer.Load()
+		if found == nil || found.index == index {
+			return pointer, found
+		}
+		pointer = &found.next
+	}
+}
+
+// findSession returns nil for an unknown index.
+func (t *sessionTable) findSession(index uint32) *peerSession {
+	_, found := t.findPointer(index)
+	return found
 }
 
 func lookUp[K comparable, V any](table *sessionTable, entries map[K]*V, key K) *V {
@@ -80,8 +107,8 @@ func (p *Peer) newHello() session.Hello {
 	table := &p.node.sessions
 	for {
 		p.nextKeyID++
-		index := uint32(p.steeringByte)<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
-		if p.FindSession(p.nextKeyID) == nil && lookUp(table, table.byIndex, index) == nil && lookUp(table, table.initiators, index) == nil {
+		index := uint32(p.getSteeringByte())<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
+		if p.FindSession(p.nextKeyID) == nil && table.findSession(index) == nil && lookUp(table, table.initiators, index) == nil {
 			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink}
 		}
 	}
@@ -113,11 +140,13 @@ func (p *Peer) listSessions() []*peerSession {
 }
 
 func (p *Peer) addSession(now time.Duration, added *peerSession) {
-	added.peer, added.createdAt, added.lastUsedAt = p, now, now
+	added.peer, added.index, added.createdAt, added.lastUsedAt = p, added.Local.Index, now, now
 	p.sessions.Store(new(append(slices.Clone(p.listSessions()), added)))
 	table := &p.node.sessions
 	table.update(func() {
-		table.byIndex[added.Local.Index], table.byRemoteIndex[added.Remote.Index] = added, added
+		pointer, _ := table.findPointer(added.index)
+		pointer.Store(added)
+		table.byRemoteIndex[added.Remote.Index] = added
 		if added.initiation != "" {
 			table.byInitiation[added.initiation] = added
 		}
@@ -146,7 +175,8 @@ func (p *Peer) removeSessions(shouldRemove func(*peerSession) bool) {
 			continue
 		}
 		table.update(func() {
-			delete(table.byIndex, candidate.Local.Index)
+			pointer, _ := table.findPointer(candidate.index)
+			pointer.CompareAndSwap(candidate, candidate.next.Load())
 			delete(table.byRemoteIndex, candidate.Remote.Index)
 			delete(table.byInitiation, candidate.initiation)
 		})
