@@ -9,7 +9,7 @@ import (
 // packet is hedged with a second copy to the standby PoP, and any other packet goes there instead.
 func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
 	var standby *popLink
-	if treatment&wire.StandbyTreatments != 0 || active.getPeer().Selection().IsUnresponsive() {
+	if treatment&wire.StandbyTreatments != 0 || active.peers.IsUnresponsive() {
 		standby = s.node.findWorkingStandby(active)
 	}
 	secondMember := s.node.secondMember.Load()

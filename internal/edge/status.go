@@ -65,9 +65,15 @@ func (n *Node) findCause(current *popLink, peer *mesh.Peer) string {
 			return err.Error()
 		}
 	}
+	if err := peer.GetHandshakeError(); err != nil && selection.State() == health.Down {
+		return err.Error()
+	}
+	selected, _ := peer.MeasureSelectedPath()
 	switch state := selection.State(); {
 	case peer.CurrentSession() == nil:
-		return "no answer to the handshake: UDP does not reach the PoP, or the PoP does not accept this edge's key"
+		return "the handshake is in progress"
+	case selected.Reason == health.DropsData:
+		return "small probes pass, but datagrams of 1,000 bytes are dropped"
 	case state == health.Down:
 		return "probes are not answered"
 	case !current.isReady.Load():

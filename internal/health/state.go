@@ -21,7 +21,7 @@ type State uint8
 // States.
 const (
 	Down State = iota
-	// Suspect has not timed out itself, but something that it depends on has.
+	// Suspect has not timed out itself, but something that it depends on has, or it delivers only probes.
 	Suspect
 	Lossy
 	// MTULimited drops full-size datagrams. Senders split records into smaller ones there.
@@ -59,6 +59,8 @@ const (
 	Unresponsive
 	// Unconfirmed is related to a failure, and has not answered a probe since.
 	Unconfirmed
+	// DropsData delivers small probes, but not even the datagrams that senders use on an MTU-limited path.
+	DropsData
 	// PacketLoss loses 2% or more.
 	PacketLoss
 	// SmallMTU has lost full-size probes and delivered small ones.
@@ -91,6 +93,7 @@ var reasons = [...]struct {
 	LinkDown:     {Suspect, "link_down"},
 	Unresponsive: {Suspect, "unresponsive"},
 	Unconfirmed:  {Suspect, "unconfirmed"},
+	DropsData:    {Suspect, "drops_data"},
 	PacketLoss:   {Lossy, "packet_loss"},
 	SmallMTU:     {MTULimited, "small_mtu"},
 	HeldDown:     {Recovering, "held_down"},

@@ -115,7 +115,7 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	state := &received.inbound
 	state.gaps.commit(now, &state.ack)
 	ack := state.ack
-	ack.Provider, ack.FullSizeAge = provider, maxFullSizeAge
+	ack.Provider = provider
 	ack.IsReverseMTULimited, ack.SchedulingDelay = received.size.mayBeMTULimited(), l.monitor.schedulingDelay.get(now)
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
 	ack.RateGrant, ack.ProbeInterval = uint16(l.monitor.Scheduler.GetGrant(now, &l.account)), l.getAnnouncedProbeInterval(now)
@@ -127,10 +127,6 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	if l.isPeerAnEdge() {
 		ack.IsPortDown, ack.IsPortHeldDown = l.pool.IsPortDown(provider), now < l.pool.ports[provider].releaseAt.load()
 	}
-	if age := ack.SendTime.Sub(state.lastFullSize) / fullSizeAgeUnit; state.hasFullSize && age < maxFullSizeAge {
-		ack.FullSizeAge = uint8(max(age, 0))
-	} else {
-		state.hasFullSize = false
-	}
+	ack.FullSizeAge, ack.LimitedSizeAge = state.fullSize.getAge(ack.SendTime), state.limitedSize.getAge(ack.SendTime)
 	return ack
 }

@@ -26,16 +26,16 @@ type Reception struct {
 	MissingCount  int
 	GapCount      int
 	WireBytes     int
-	HasFullSize   bool
+	// HasLimitedSize includes HasFullSize.
+	HasFullSize, HasLimitedSize bool
 }
 
 // inbound is the receiving end of a path.
 type inbound struct {
-	ack           wire.Ack
-	gaps          pendingGaps
-	lastFullSize  wire.Timestamp
-	hasFullSize   bool
-	laneSendTimes [wire.LaneCount]wire.Timestamp
+	ack                   wire.Ack
+	gaps                  pendingGaps
+	fullSize, limitedSize sizeRecord
+	laneSendTimes         [wire.LaneCount]wire.Timestamp
 	// The latest datagram arrived at lastArrivalAt, and was read at lastReceivedAt.
 	lastArrivalAt, lastReceivedAt time.Duration
 	// resumedAt is the end of the last interruption.
@@ -76,10 +76,11 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
 	}
 	state.laneSendTimes[header.Lane] = header.SendTime
-	// A datagram that has waited in a backlog must not hide a padded probe that overtook it.
-	lag := state.lastFullSize.Sub(header.SendTime)
-	if isOvertaken := state.hasFullSize && 0 < lag && lag < maxFullSizeAge*fullSizeAgeUnit; reception.HasFullSize && !isOvertaken {
-		state.lastFullSize, state.hasFullSize = header.SendTime, true
+	if reception.HasFullSize {
+		state.fullSize.recordArrival(header.SendTime)
+	}
+	if reception.HasLimitedSize {
+		state.limitedSize.recordArrival(header.SendTime)
 	}
 	if header.AckRequest == wire.AckFast {
 		if now-state.lastFastRequestAt < expeditedLinger || reception.DatagramCount > 1 { // A single request only tests a path that is down.

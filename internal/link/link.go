@@ -28,6 +28,8 @@ type Profile struct {
 	Backbone bool
 	// IsLocal marks a link that crosses no provider's network, so it shares no evidence with other links.
 	IsLocal bool
+	// IsMetered leaves out the tests of size and loss while the link carries no traffic.
+	IsMetered bool
 }
 
 // ProviderSet is a bitmap indexed by provider ID.
@@ -102,8 +104,9 @@ type path struct {
 	liveness liveness
 	delay    delayEstimator
 	loss     lossTest
-	size     sizeDetector
-	lastAck  wire.Ack
+	// limitedSize tests LimitedMTU while size misses its probes.
+	size, limitedSize sizeDetector
+	lastAck           wire.Ack
 	// confirmedAt is the send time of the latest acknowledged datagram.
 	confirmedAt              time.Duration
 	sentBytes, receivedBytes uint64
@@ -178,7 +181,7 @@ func (l *Link) Reset(now time.Duration) {
 			sentBytes:     current.sentBytes,
 			receivedBytes: current.receivedBytes,
 			nextProbeAt:   Never,
-			size:          sizeDetector{nextProbeAt: l.getNextSlot(now, current, idleSizeProbeInterval)},
+			size:          sizeDetector{nextProbeAt: l.getIdleSizeProbeTime(now, current)},
 			liveness:      liveness{health: current.liveness.health},
 		}
 		current.liveness.health.RecordFault(now, health.Unmeasured)
@@ -201,9 +204,9 @@ func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request w
 	}
 	deadline := min(l.expectAck(now, sent, request), l.recordTraffic(now, sent, request == wire.AckFast))
 	// A sequence space that loses every datagram shows no counter gap, so large traffic needs probes of its own.
-	if wireBytes > LimitedMTU && l.delivers(sent) {
-		sent.size.requestProbe(now, true)
-		deadline = min(deadline, sent.size.nextProbeAt)
+	if wireBytes > maxSmallSize && l.delivers(sent) {
+		sent.requestSizeProbes(now, true)
+		deadline = min(deadline, sent.getNextSizeProbeTime())
 	}
 	return deadline
 }
@@ -261,7 +264,7 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
-	l.evaluateSizeProbe(now, acked, ack.FullSizeAge)
+	l.evaluateSizeProbe(now, acked, &ack)
 	// A peer that overflows counts no gaps, so its samples would clear a lossy path.
 	needsPoll := !wasInterrupted && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
@@ -269,5 +272,5 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	if needsPoll || l.check.isUnresponsive || l.check.overdue.Contains(ack.Provider) || l.getState(now, acked) != previousState {
 		return now
 	}
-	return acked.size.nextProbeAt
+	return acked.getNextSizeProbeTime()
 }

@@ -29,7 +29,7 @@ func (l *Link) isLossy(p *path) bool { return p.loss.isLossy }
 
 // addLossSamples reports whether the link may need probes.
 func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (needsPoll bool) {
-	state, samples := &acked.loss, acked.size.discountProbe(countLossSamples(acked.lastAck, ack))
+	state, samples := &acked.loss, acked.limitedSize.discountProbe(acked.size.discountProbe(countLossSamples(acked.lastAck, ack)))
 	state.rate += (samples.lostCount - state.rate*samples.sentCount) / max(samples.sentCount, lossRateSamples)
 	if state.inFlightCount = max(state.inFlightCount-samples.sentCount, 0); acked.confirmedAt > state.lastBurstAt {
 		state.inFlightCount = 0 // The receiver does not count every gap.
@@ -83,7 +83,7 @@ func (l *Link) updateLossState(now time.Duration, p *path, samples lossSamples, 
 	}
 	hasChanged = state.addSamples(now, samples, context)
 	if samples.lostCount > 0 || state.isSuspect && !wasSuspect {
-		p.size.requestProbe(now, true)
+		p.requestSizeProbes(now, true)
 	}
 	return hasChanged
 }

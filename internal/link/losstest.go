@@ -72,7 +72,9 @@ func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority, ac
 
 func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
 	l.planFill(now, current, actions)
-	l.planLossTest(now, current, actions)
+	if !l.profile.IsMetered || l.hasTraffic(now) {
+		l.planLossTest(now, current, actions)
+	}
 }
 
 // planFill doubles fillCount if the scheduler allows. 4% loss in bursts of 4 then causes no gap for

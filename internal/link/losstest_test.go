@@ -101,7 +101,7 @@ func (c *callLink) sendBurst(sender int, provider wire.ProviderID, burst Probe) 
 	}
 	reception := Reception{
 		Header:    wire.Header{Provider: provider, AckRequest: burst.Request, SendTime: wire.NewTimestamp(c.now)},
-		ArrivedAt: c.now + 50*time.Millisecond, DatagramCount: burst.DatagramCount, HasFullSize: burst.IsPadded,
+		ArrivedAt: c.now + 50*time.Millisecond, DatagramCount: burst.DatagramCount, HasFullSize: burst.PaddedSize > 0,
 	}
 	if sender == 0 && provider == 0 {
 		c.dropDatagrams(&reception)

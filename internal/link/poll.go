@@ -23,8 +23,8 @@ type Probe struct {
 	// Acks are the providers whose acknowledgements the first datagram carries.
 	Acks       ProviderSet
 	WithStatus bool
-	// IsPadded extends the first datagram to the full size.
-	IsPadded bool
+	// PaddedSize, if not 0, is the size of the first datagram with its IP and UDP headers.
+	PaddedSize int
 	// IsDeferrable means that the datagram need not wake its receiver.
 	IsDeferrable bool
 }

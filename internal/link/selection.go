@@ -24,6 +24,7 @@ const (
 	selectionUnresponsive    = 1 << 29
 	selectionInDoubt         = 1 << 30
 	selectionPeerHoldDown    = 1 << 31
+	selectionAckOverdue      = 1 << 40
 )
 
 // State returns the state of the link's best path.
@@ -32,6 +33,9 @@ func (s Selection) State() health.State { return health.State(s >> selectionQual
 // IsPeerRecovering reports whether the hold-down after a failure of all paths is running. That of a
 // single path is no reason to avoid the peer.
 func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0 }
+
+// IsAckOverdue reports whether an acknowledgement is overdue on the best path.
+func (s Selection) IsAckOverdue() bool { return s&selectionAckOverdue != 0 }
 
 // IsInDoubt reports whether an acknowledgement is overdue on the best path, and another path works.
 func (s Selection) IsInDoubt() bool { return s&selectionInDoubt != 0 }
@@ -100,6 +104,8 @@ func (l *Link) getReason(now time.Duration, p *path) health.Reason {
 
 func (l *Link) getWorkingReason(now time.Duration, p *path) health.Reason {
 	switch {
+	case p.dropsData():
+		return health.DropsData
 	case l.isLossy(p):
 		return health.PacketLoss
 	case p.size.isMTULimited():
@@ -157,8 +163,11 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	l.selection = Selection(acceptable) | Selection(mtuLimited)<<selectionMTULimitedShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
 		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift
-	if l.check.overdue.Contains(first.provider) && second != first && l.delivers(second) {
-		l.selection |= selectionInDoubt
+	if l.check.overdue.Contains(first.provider) {
+		l.selection |= selectionAckOverdue
+		if second != first && l.delivers(second) {
+			l.selection |= selectionInDoubt
+		}
 	}
 	if overdue.Len() >= 2 {
 		l.selection |= selectionProbeOverdue

@@ -19,6 +19,10 @@ const (
 	idleSizeProbeInterval   = time.Minute
 	activeSizeProbeInterval = time.Second
 	mtuLimitedMissCount     = 3
+	// idleDataProbeInterval is for an idle access path that drops data.
+	idleDataProbeInterval = 5 * time.Second
+	// maxSmallSize covers probes and calls. Traffic in larger datagrams needs padded probes.
+	maxSmallSize = 400
 	// relatedProbeInterval is the least time between a path's probes that are due to other MTU-limited paths.
 	relatedProbeInterval = 3 * time.Second
 )
@@ -79,11 +83,18 @@ func (d *sizeDetector) discountProbe(samples lossSamples) lossSamples {
 
 // evaluateSizeProbe also probes the link's other paths when one is MTU-limited, and after them all paths of
 // the backbone, so that traffic does not find the other MTU-limited ones in turn.
-func (l *Link) evaluateSizeProbe(now time.Duration, acked *path, fullSizeAge uint8) {
-	state := &acked.size
-	if state.handleAck(now, acked.confirmedAt, fullSizeAge) {
+func (l *Link) evaluateSizeProbe(now time.Duration, acked *path, ack *wire.Ack) {
+	state, limited := &acked.size, &acked.limitedSize
+	if !state.mayBeMTULimited() {
+		*limited = sizeDetector{isUrgent: true} // It starts with the next miss.
+	} else if droppedData := acked.dropsData(); limited.lastProbeAt != 0 && limited.handleAck(now, acked.confirmedAt, ack.LimitedSizeAge) {
+		limited.requestProbe(now, false)
+	} else if droppedData && !acked.dropsData() {
+		state.requestProbe(now, true)
+	}
+	if state.handleAck(now, acked.confirmedAt, ack.FullSizeAge) {
 		for _, sibling := range l.paths {
-			sibling.size.requestProbe(now, state.isUrgent)
+			sibling.requestSizeProbes(now, state.isUrgent)
 		}
 		if l.profile.Backbone {
 			l.pool.mtuLimitedAt.store(now)
@@ -105,25 +116,88 @@ func (l *Link) admitSizeProbe(now time.Duration, state *sizeDetector) bool {
 	return l.admitProbes(now, scheduler.Measurement, 2)
 }
 
+// requestSizeProbes follows large traffic or a loss.
+func (p *path) requestSizeProbes(now time.Duration, isUrgent bool) {
+	p.size.requestProbe(now, isUrgent)
+	p.limitedSize.requestProbe(now, isUrgent)
+}
+
+// dropsData reports whether even split packets are lost. Only a datagram of that size ends it, so the
+// path does not look healthy once traffic has left.
+func (p *path) dropsData() bool { return p.size.isMTULimited() && p.limitedSize.isMTULimited() }
+
+func (p *path) getNextSizeProbeTime() time.Duration {
+	if p.size.mayBeMTULimited() {
+		return min(p.size.nextProbeAt, p.limitedSize.nextProbeAt)
+	}
+	return p.size.nextProbeAt
+}
+
+func (l *Link) getIdleSizeProbeTime(now time.Duration, p *path) time.Duration {
+	if l.profile.IsMetered && !p.dropsData() {
+		return Never
+	}
+	return l.getNextSlot(now, p, idleSizeProbeInterval)
+}
+
 func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions) {
 	if !l.delivers(current) {
 		return
 	}
-	state := &current.size
-	if now >= state.nextProbeAt && !l.admitSizeProbe(now, state) {
-		state.nextProbeAt = now + activeSizeProbeInterval
+	var fullRetryInterval, limitedRetryInterval time.Duration
+	if l.profile.Backbone || l.hasTraffic(now) {
+		fullRetryInterval, limitedRetryInterval = activeSizeProbeInterval, activeSizeProbeInterval
+	} else if !l.profile.IsMetered {
+		limitedRetryInterval = idleDataProbeInterval
 	}
-	if now >= state.nextProbeAt {
-		request, nextProbeAt := wire.AckNone, l.getNextSlot(now, current, idleSizeProbeInterval)
-		if state.isMTULimited() && (l.profile.Backbone || l.hasTraffic(now)) {
-			request, nextProbeAt = wire.AckNormal, now+activeSizeProbeInterval
+	l.planPaddedProbe(now, current, &current.size, wire.UnderlayMTU, fullRetryInterval, actions)
+	if current.size.mayBeMTULimited() {
+		l.planPaddedProbe(now, current, &current.limitedSize, LimitedMTU, limitedRetryInterval, actions)
+	}
+}
+
+// planPaddedProbe repeats a failed test every retryInterval or, if that is 0, as on an idle path.
+func (l *Link) planPaddedProbe(now time.Duration, current *path, state *sizeDetector, size int, retryInterval time.Duration, actions *Actions) {
+	switch {
+	case now < state.nextProbeAt:
+	case actions.Probes[current.provider].PaddedSize != 0:
+		state.nextProbeAt = now + Tick
+	case !l.admitSizeProbe(now, state):
+		state.nextProbeAt = now + activeSizeProbeInterval
+	default:
+		request, nextProbeAt := wire.AckNone, l.getIdleSizeProbeTime(now, current)
+		if state.isMTULimited() && retryInterval > 0 {
+			request, nextProbeAt = wire.AckNormal, now+retryInterval
 		}
 		state.recordProbe(now, nextProbeAt)
-		actions.addProbe(current.provider, request).IsPadded = true
+		actions.addProbe(current.provider, request).PaddedSize = size
 	}
 	if state.needsFollowUp && actions.isDue(now, state.lastProbeAt, Tick) {
 		state.needsFollowUp = false
 		actions.addProbe(current.provider, wire.AckImmediate)
 	}
 	actions.pollBy(state.nextProbeAt)
+}
+
+// sizeRecord is the receiver's record of the latest datagram with at least some size.
+type sizeRecord struct {
+	sendTime wire.Timestamp
+	isSet    bool
+}
+
+func (r *sizeRecord) recordArrival(sendTime wire.Timestamp) {
+	// A datagram that has waited in a backlog must not hide a padded probe that overtook it.
+	lag := r.sendTime.Sub(sendTime)
+	if isOvertaken := r.isSet && 0 < lag && lag < maxFullSizeAge*fullSizeAgeUnit; !isOvertaken {
+		*r = sizeRecord{sendTime, true}
+	}
+}
+
+// getAge returns the age at sendTime as a wire.Ack has it. It forgets a datagram that is older, because timestamps wrap.
+func (r *sizeRecord) getAge(sendTime wire.Timestamp) uint8 {
+	age := sendTime.Sub(r.sendTime) / fullSizeAgeUnit
+	if r.isSet = r.isSet && age < maxFullSizeAge; !r.isSet {
+		return maxFullSizeAge
+	}
+	return uint8(max(age, 0))
 }

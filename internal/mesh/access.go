@@ -35,7 +35,7 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 		first, second = uplinks.selectBulkPeer(w.now, ranking, packet.Data), nil
 	}
 	selection := first.Selection()
-	isOverdue := selection.IsInDoubt() || selection.IsUnresponsive()
+	isOverdue := selection.IsAckOverdue() || selection.IsUnresponsive()
 	if second == nil || !isOverdue && (treatment&wire.TreatmentDuplicated == 0 || second.uplink.IsMetered) {
 		w.SendPacket(first, treatment, packet)
 		return

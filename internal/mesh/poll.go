@@ -130,7 +130,7 @@ func (w *Worker) runTimers(peer *Peer, result *pollResult) bool {
 }
 
 func (w *Worker) writeProbe(carrier *outboundBatch, probe link.Probe, acks *ackSet) {
-	carrier.probeRequest, carrier.isDeferrable = probe.Request, probe.IsDeferrable && !probe.IsPadded
+	carrier.probeRequest, carrier.isDeferrable = probe.Request, probe.IsDeferrable && probe.PaddedSize == 0
 	for provider := range probe.Acks.All() {
 		acks[provider].Encode(carrier.AppendRecord(wire.RecordAck, wire.AckSize))
 	}
@@ -138,7 +138,7 @@ func (w *Worker) writeProbe(carrier *outboundBatch, probe link.Probe, acks *ackS
 		w.scratch = w.backbone.AppendStatus(w.scratch[:0], carrier.hop.Peer)
 		copy(carrier.AppendRecord(wire.RecordStatus, len(w.scratch)), w.scratch)
 	}
-	if probe.IsPadded {
-		carrier.Pad(1, getFullSize(carrier.hop))
+	if probe.PaddedSize > 0 {
+		carrier.Pad(1, max(probe.PaddedSize-carrier.hop.Peer.getOverhead(carrier.hop.Provider), carrier.Size()))
 	}
 }

@@ -134,6 +134,7 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 	reception.GapCount += min(max(missingCount, 0), 1)
 	reception.WireBytes += size + peer.getOverhead(header.Provider)
 	reception.HasFullSize = reception.HasFullSize || size >= wire.UnderlayMTU-wire.IPv6Overhead
+	reception.HasLimitedSize = reception.HasLimitedSize || size >= link.LimitedMTU-wire.IPv6Overhead
 	for index, records := 0, decoded.records; len(records) > 0; index++ {
 		recordType, value, rest, ok := wire.ParseRecord(records)
 		if !ok {

@@ -48,6 +48,8 @@ type uplinkCandidate struct {
 	bootID uint32
 	// rawDelay is one-way. Its clock offset is the same for all peers with bootID.
 	rawDelay wire.Timestamp
+	// isUnresponsive moves only bulk. Calls get copies instead.
+	isUnresponsive bool
 }
 
 // loadMeter holds the bytes sent on each uplink at two times, about a second apart.
@@ -104,7 +106,7 @@ func (p *Peer) MeasureSelectedPath() (link.Measurement, uint32) {
 
 func gradeUplink(peer *Peer) uplinkCandidate {
 	measurement, bootID := peer.MeasureSelectedPath()
-	candidate := uplinkCandidate{peer, gradeClean, bootID, measurement.RawDelay}
+	candidate := uplinkCandidate{peer, gradeClean, bootID, measurement.RawDelay, peer.Selection().IsUnresponsive()}
 	switch selection := peer.Selection(); {
 	case selection.State() == health.Down:
 		candidate.grade = gradeDown
@@ -132,7 +134,9 @@ func (c uplinkCandidate) getCallScore() int {
 
 // getBulkScore keeps bulk off a metered uplink when bulk itself may cause the loss on another.
 func (c uplinkCandidate) getBulkScore() int {
-	if c.grade == gradeLossy && !c.peer.uplink.IsMetered {
+	if c.isUnresponsive {
+		c.grade = min(c.grade, gradeSuspect)
+	} else if c.grade == gradeLossy && !c.peer.uplink.IsMetered {
 		c.grade = gradeMetered
 	}
 	return c.getCallScore()

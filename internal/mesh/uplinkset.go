@@ -76,6 +76,12 @@ func (s *UplinkSet) RankPeers() {
 	}
 }
 
+// IsUnresponsive reports whether the other node has stopped answering, and not only one uplink. The set must not be empty.
+func (s *UplinkSet) IsUnresponsive() bool {
+	ranking := s.ranking.Load()
+	return ranking.peers[0].Selection().IsUnresponsive() && (ranking.secondPeer == nil || ranking.secondPeer.Selection().IsAckOverdue())
+}
+
 // GetWorkingUplinks returns the uplinks whose link is not down.
 func (s *UplinkSet) GetWorkingUplinks() wire.UplinkBitmap { return s.collectUplinks(isWorking) }
 

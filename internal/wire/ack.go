@@ -7,7 +7,7 @@ import (
 )
 
 // AckSize is the size of an encoded Ack.
-const AckSize = 27
+const AckSize = 28
 
 // MaxAckDuration is where the durations of an Ack saturate. They are in whole milliseconds.
 const MaxAckDuration = 255 * time.Millisecond
@@ -65,6 +65,8 @@ type Ack struct {
 	// FullSizeAge is how long before SendTime the last full-size datagram was sent, in units of
 	// 16 ms. It saturates at 255.
 	FullSizeAge uint8
+	// LimitedSizeAge is the same for the largest datagrams of an MTU-limited path.
+	LimitedSizeAge uint8
 	// GapCount counts the gaps that LostCount sums.
 	GapCount uint8
 	// LossPrior describes all paths into the receiver's port, which no one sender can observe.
@@ -103,6 +105,7 @@ func (a Ack) Encode(value []byte) {
 	value[22], value[23] = byte(min(a.SchedulingDelay, MaxAckDuration).Milliseconds()), byte(min(a.Backlog, MaxAckDuration).Milliseconds())
 	binary.BigEndian.PutUint16(value[24:], a.RateGrant)
 	value[26] = byte(min(a.ProbeInterval/probeIntervalUnit, math.MaxUint8))
+	value[27] = a.LimitedSizeAge
 	if a.LossPrior.IsRecovery {
 		value[ackFlagsOffset] |= ackIsRecovery
 	}
@@ -136,6 +139,7 @@ func ParseAck(value []byte) (Ack, bool) {
 		ByteCount:           binary.BigEndian.Uint32(value[13:]),
 		LostCount:           binary.BigEndian.Uint16(value[17:]),
 		FullSizeAge:         value[19],
+		LimitedSizeAge:      value[27],
 		GapCount:            value[20],
 		LossPrior:           LossPrior{min(LossScope(value[ackFlagsOffset]&ackScopeMask), ScopeAllPaths), value[ackFlagsOffset]&ackIsRecovery != 0},
 		IsReverseMTULimited: value[ackFlagsOffset]&ackIsReverseMTULimited != 0,

@@ -156,3 +156,31 @@ func TestFourUplinksDoNotDelayPoPFailover(t *testing.T) {
 		b.assertMaxGap(observeFlows(flows, 4*time.Second, b.pops[iad].stop), 2*time.Second)
 	})
 }
+
+func TestMeteredBackupIsIdleUntilNeeded(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 166, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+		b.degradeUplink(0, "add_delay_ms: 10")
+		calls, others := b.startFlowsAtIAD(voice), append(b.startFlowsAtIAD(large), b.startFlowsAtIAD(trading)...)
+		var undo func()
+		b.assertMaxGap(observeFlows(calls, 2*time.Second, func() { undo = b.degradeUplink(0, "down: true") }), 150*time.Millisecond)
+		b.assertNoLoss(observeFlows(append(calls, others...), 10*time.Second, undo))
+		sent, received := b.measureUplinks(2 * time.Minute)
+		bytesPerSecond := (sent[1] + received[1]) / 120
+		b.t.Logf("the idle backup carries %.0f bytes a second", bytesPerSecond)
+		assert.Less(b.t, bytesPerSecond, 50.0)
+	})
+}
+
+func TestEdgeStaysAwayFromPoPThatGetsOnlySmallDatagrams(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 167, popCount: 3}, func(b *backbone) {
+		flows, changeCount := b.startFlowsAtIAD(large), b.countPoPChanges(iad)
+		var undo func()
+		b.assertMaxGap(observeFlows(flows, 4*time.Second, func() { undo = b.network.applyFault("{action: set_access, pop: iad, mtu: 576}", iad) }), 3*time.Second)
+		b.assertNoLoss(observeFlows(flows, 70*time.Second, func() {}))
+		assert.Equal(b.t, changeCount+1, b.countPoPChanges(iad))
+		b.assertNoLoss(observeFlows(flows, 20*time.Second, undo))
+		assert.Equal(b.t, changeCount+2, b.countPoPChanges(iad))
+	})
+}
