@@ -60,6 +60,7 @@ func authorizeOperation(actor *vasterlinev1.Token, operation *vasterlinev1.Opera
 	case site != nil:
 		// Rates and PoPs are the operator's decisions.
 		isAllowed = maps.Equal(site.ClassRatesMbps, stored.GetSite().ClassRatesMbps) &&
+			site.UploadMbps == stored.GetSite().UploadMbps && site.DownloadMbps == stored.GetSite().DownloadMbps &&
 			(len(site.Pops) == 0 || slices.Equal(site.Pops, stored.GetSite().Pops))
 	case operation.GetSetIdentity() != nil:
 		isAllowed = len(operation.GetSetIdentity().PublicKey) == 0

@@ -57,6 +57,8 @@ func TestTenantWrites(t *testing.T) {
 	require.NoError(t, tenant.deleteToken("site/acme-1"))
 	for _, operation := range []string{
 		`put {site {name: "acme-1" tenant: "acme" pops: "lhr"}}`,
+		`put {site {name: "acme-1" tenant: "acme" upload_mbps: 9}}`,
+		`put {site {name: "acme-1" tenant: "acme" download_mbps: 9}}`,
 		`put {site {name: "acme-1" tenant: "acme" class_rates_mbps {key: "voice" value: 9}}}`,
 		`put {site {name: "acme-2" tenant: "acme"}}`,
 		`put {policy {name: "default"}}`,

@@ -44,6 +44,7 @@ var invalidOperations = map[string]string{
 	`put {site {name: "x" tenant: "acme" prefixes: "10.1.2.0/24"}}`:      `site "x": prefixes[0]: 10.1.2.0/24 overlaps 10.1.0.0/16 of site "acme-1"; if that is intended, set allow_nested_prefixes on site "acme-1"`,
 	`put {site {name: "x" tenant: "acme" prefixes: "0.0.0.0/0"}}`:        `site "x": prefixes[0]: 0.0.0.0/0 overlaps 10.1.0.0/16 of site "acme-1"; if that is intended, set allow_nested_prefixes on site "x"`,
 
+	`put {site {name: "x" tenant: "acme" download_mbps: -1}}`:                                `site "x": download_mbps: must be between`,
 	`put {site {name: "x" tenant: "acme" class_rates_mbps {key: "voice" value: nan}}}`:       `site "x": class_rates_mbps.voice: must be between`,
 	`put {pop {name: "x" ports {provider: "a" address: "0.0.0.0:1"}}}`:                       `pop "x": ports[0].address: "0.0.0.0:1" is not a unicast`,
 	`put {pop {name: "x" ports {provider: "a" address: "192.0.2.9:1"}}}`:                     `pop "x": ports[0].capacity_mbps: must be between 0.001 and 10000000, found 0`,

@@ -138,6 +138,8 @@ func normalizeSite(site *vasterlinev1.Site) *Error {
 		validateLength("backup_prefixes", len(site.BackupPrefixes), maxPrefixesPerSite),
 		validateLength("pops", len(site.Pops), maxPoPsPerSite),
 		validateRates("class_rates_mbps", site.ClassRatesMbps),
+		validateRange("upload_mbps", cmp.Or(site.UploadMbps, minRateMbps), minRateMbps, maxRateMbps),
+		validateRange("download_mbps", cmp.Or(site.DownloadMbps, minRateMbps), minRateMbps, maxRateMbps),
 	); err != nil {
 		return err
 	}

@@ -193,6 +193,7 @@ func parseSite(object *vasterlinev1.Site) (*Site, error) {
 		Prefixes:       parseField(&parser, "prefixes", object.GetPrefixes(), netip.ParsePrefix),
 		BackupPrefixes: parseField(&parser, "backup_prefixes", object.GetBackupPrefixes(), netip.ParsePrefix),
 		tenantName:     object.GetTenant(), popNames: object.GetPops(), ratesByClassName: object.GetClassRatesMbps(),
+		UploadMbps: object.GetUploadMbps(), DownloadMbps: object.GetDownloadMbps(),
 	}
 	copy(site.PublicKeys[0][:], object.GetIdentity().GetPublicKey())
 	copy(site.PublicKeys[1][:], object.GetSecondIdentity().GetPublicKey())

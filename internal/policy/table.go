@@ -22,6 +22,8 @@ type Site struct {
 	PoPs []wire.PoPID
 	// ClassRatesMbps has no entry for a class without a limit.
 	ClassRatesMbps map[wire.ClassID]float64
+	// These totals are 0 without a limit.
+	UploadMbps, DownloadMbps float64
 	// PublicKeys is indexed by edge. A key is zero before the edge joins and after its revocation.
 	PublicKeys [wire.MaxEdges][32]byte
 	Name       string

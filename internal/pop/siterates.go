@@ -12,31 +12,51 @@ import (
 // siteBurst is how far a site may send ahead of a class's rate.
 const siteBurst = 100 * time.Millisecond
 
-// siteRates holds a bucket for each class that has a rate at one site. The map is immutable.
-type siteRates map[wire.ClassID]*qos.Bucket
+// siteRates holds a bucket for each rate that one site has. It is immutable.
+type siteRates struct {
+	byClass          map[wire.ClassID]*qos.Bucket
+	upload, download *qos.Bucket
+}
 
 // noSiteRates is shared by most sites, so that it stays in the CPU's cache.
 var noSiteRates siteRates
 
+// newSiteBucket returns nil for a rate of 0.
+func newSiteBucket(rateMbps float64) (bucket *qos.Bucket) {
+	if rateMbps > 0 {
+		bucket = &qos.Bucket{}
+		bucket.SetRate(rateMbps * 1e6)
+	}
+	return bucket
+}
+
 func (s *attachedSite) configureRates(site *policy.Site) {
-	rates := siteRates{}
+	rates := &siteRates{map[wire.ClassID]*qos.Bucket{}, newSiteBucket(site.UploadMbps), newSiteBucket(site.DownloadMbps)}
 	for class, rateMbps := range site.ClassRatesMbps {
-		rates[class] = &qos.Bucket{}
-		rates[class].SetRate(rateMbps * 1e6)
+		rates.byClass[class] = newSiteBucket(rateMbps)
 	}
-	if len(rates) == 0 {
-		s.rates.Store(&noSiteRates)
-	} else {
-		s.rates.Store(&rates)
+	if len(rates.byClass) == 0 && rates.upload == nil && rates.download == nil {
+		rates = &noSiteRates
 	}
+	s.rates.Store(rates)
+}
+
+// applyTotalRate reports whether a packet is within total, which may be nil. Other packets cannot use up the burst of expedited ones.
+func (w *worker) applyTotalRate(total *qos.Bucket, packet []byte, isExpedited bool) bool {
+	burst := siteBurst
+	if isExpedited {
+		burst *= 2
+	}
+	return total == nil || total.AddBytes(w.Now(), len(packet), burst)
 }
 
 // applySiteRate moves a packet beyond its site's rate to the bulk class. It returns false if the
-// packet must be dropped, because it is bulk already or no such class exists.
+// packet must be dropped, because it is bulk already or no such class exists, or it exceeds the site's total.
 func (w *worker) applySiteRate(source *attachedSite, packet *classifiedPacket) bool {
-	bucket := (*source.rates.Load())[packet.class.ID]
+	rates := source.rates.Load()
+	bucket := rates.byClass[packet.class.ID]
 	if bucket == nil || bucket.AddBytes(w.Now(), len(packet.Data), siteBurst) {
-		return true
+		return w.applyTotalRate(rates.upload, packet.Data, packet.class.Service == wire.ServiceExpedited)
 	}
 	if packet.class.Service == wire.ServiceBulk || w.config.bulkClass == nil {
 		return false

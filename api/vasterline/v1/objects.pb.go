@@ -700,8 +700,12 @@ type Site struct {
 	// Prefixes of other sites of the tenant. This site gets their packets while their owner is unreachable,
 	// and may always send from them. A prefix has at most one backup site.
 	BackupPrefixes []string `protobuf:"bytes,21,rep,name=backup_prefixes,json=backupPrefixes,proto3" json:"backup_prefixes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Contracted totals of the IP packets that the site may send and receive. 0 is unlimited. The excess is
+	// dropped, expedited packets last.
+	UploadMbps    float64 `protobuf:"fixed64,40,opt,name=upload_mbps,json=uploadMbps,proto3" json:"upload_mbps,omitempty"`
+	DownloadMbps  float64 `protobuf:"fixed64,41,opt,name=download_mbps,json=downloadMbps,proto3" json:"download_mbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -802,6 +806,20 @@ func (x *Site) GetBackupPrefixes() []string {
 		return x.BackupPrefixes
 	}
 	return nil
+}
+
+func (x *Site) GetUploadMbps() float64 {
+	if x != nil {
+		return x.UploadMbps
+	}
+	return 0
+}
+
+func (x *Site) GetDownloadMbps() float64 {
+	if x != nil {
+		return x.DownloadMbps
+	}
+	return 0
 }
 
 // Class is a traffic class.
@@ -1209,7 +1227,7 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\",\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\"\xdc\x03\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\"\xa2\x04\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x123\n" +
@@ -1220,7 +1238,10 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\x10class_rates_mbps\x18\a \x03(\v2'.vasterline.v1.Site.ClassRatesMbpsEntryR\x0eclassRatesMbps\x122\n" +
 	"\x15allow_nested_prefixes\x18\b \x01(\bR\x13allowNestedPrefixes\x12@\n" +
 	"\x0fsecond_identity\x18\x14 \x01(\v2\x17.vasterline.v1.IdentityR\x0esecondIdentity\x12'\n" +
-	"\x0fbackup_prefixes\x18\x15 \x03(\tR\x0ebackupPrefixes\x1aA\n" +
+	"\x0fbackup_prefixes\x18\x15 \x03(\tR\x0ebackupPrefixes\x12\x1f\n" +
+	"\vupload_mbps\x18( \x01(\x01R\n" +
+	"uploadMbps\x12#\n" +
+	"\rdownload_mbps\x18) \x01(\x01R\fdownloadMbps\x1aA\n" +
 	"\x13ClassRatesMbpsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe1\x01\n" +
