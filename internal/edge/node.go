@@ -98,7 +98,7 @@ func New(options Options) (*Node, error) {
 		options:     options,
 		site:        wire.SiteID(options.Assignment.GetSiteId()),
 		conn:        conn,
-		mesh:        mesh.NewNode(mesh.Options{PrivateKey: options.PrivateKey, Conns: []udpio.Conn{conn}, Environment: options.Environment}),
+		mesh:        mesh.NewNode(mesh.Options{PrivateKey: options.PrivateKey, Conns: []udpio.Conn{conn}, Environment: options.Environment, Logger: options.Logger}),
 		assignments: make(chan *vasterlinev1.Assignment, 1),
 	}
 	inbound := &receiver{node: node, queue: options.Queues[0], quarantine: quarantine{endsAt: link.Never}}

@@ -64,7 +64,7 @@ func (s *attachedSite) getGrade() failover.Grade {
 	if state <= health.Suspect {
 		return failover.NewGrade(health.ReportedDown)
 	}
-	return gradeLink(state, s.hasEdge() && s.getPeer().Selection().IsUnresponsive())
+	return gradeLink(state, s.hasEdge() && s.getActiveEdge().IsUnresponsive())
 }
 
 // reportLink sends notice to the ingress of header, unless its link is healthy.
