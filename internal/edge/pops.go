@@ -17,8 +17,8 @@ const (
 	// preferredProbeInterval bounds how long an idle site takes to notice a NAT rebind or a restart.
 	preferredProbeInterval = time.Second
 	standbyProbeInterval   = 5 * time.Second
-	// meteredProbeInterval applies to a metered uplink that is not needed.
-	meteredProbeInterval = 20 * time.Second
+	// meteredProbeInterval applies to a metered uplink that is not needed. The failure of another one checks it at once.
+	meteredProbeInterval = 45 * time.Second
 	// waitingProbeInterval applies to a PoP that is not ready.
 	waitingProbeInterval = 500 * time.Millisecond
 )

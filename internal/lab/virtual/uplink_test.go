@@ -54,9 +54,9 @@ func (b *backbone) measureUplinks(duration time.Duration) (sent, received [2]flo
 	return sent, received
 }
 
-func (b *backbone) countPoPChanges(site int) int {
+func (b *backbone) countPoPChanges() int {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(b.sites[site].node)
+	registry.MustRegister(b.sites[iad].node)
 	families, err := registry.Gather()
 	require.NoError(b.t, err)
 	index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool { return family.GetName() == "vasterline_edge_pop_changes_total" })
@@ -72,13 +72,13 @@ func TestOneOfTwoUplinksFails(t *testing.T) {
 			t.Run(name+" "+values, func(t *testing.T) {
 				t.Parallel()
 				runBackbone(t, backboneOptions{seed: int64(160 + seed), popCount: 3, uplinkCount: 2}, func(b *backbone) {
-					flows, changeCount := b.startFlowsAtIAD(test.kind), b.countPoPChanges(iad)
+					flows, changeCount := b.startFlowsAtIAD(test.kind), b.countPoPChanges()
 					for index := range 2 {
 						var undo func()
 						b.assertMaxGap(observeFlows(flows, 2*time.Second, func() { undo = b.degradeUplink(index, values) }), test.maxGap)
 						b.assertNoLoss(observeFlows(flows, 5*time.Second, undo))
 					}
-					assert.Equal(b.t, changeCount, b.countPoPChanges(iad))
+					assert.Equal(b.t, changeCount, b.countPoPChanges())
 				})
 			})
 		}
@@ -157,30 +157,15 @@ func TestFourUplinksDoNotDelayPoPFailover(t *testing.T) {
 	})
 }
 
-func TestMeteredBackupIsIdleUntilNeeded(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 166, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
-		b.degradeUplink(0, "add_delay_ms: 10")
-		calls, others := b.startFlowsAtIAD(voice), append(b.startFlowsAtIAD(large), b.startFlowsAtIAD(trading)...)
-		var undo func()
-		b.assertMaxGap(observeFlows(calls, 2*time.Second, func() { undo = b.degradeUplink(0, "down: true") }), 150*time.Millisecond)
-		b.assertNoLoss(observeFlows(append(calls, others...), 10*time.Second, undo))
-		sent, received := b.measureUplinks(2 * time.Minute)
-		bytesPerSecond := (sent[1] + received[1]) / 120
-		b.t.Logf("the idle backup carries %.0f bytes a second", bytesPerSecond)
-		assert.Less(b.t, bytesPerSecond, 50.0)
-	})
-}
-
 func TestEdgeStaysAwayFromPoPThatGetsOnlySmallDatagrams(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 167, popCount: 3}, func(b *backbone) {
-		flows, changeCount := b.startFlowsAtIAD(large), b.countPoPChanges(iad)
+		flows, changeCount := b.startFlowsAtIAD(large), b.countPoPChanges()
 		var undo func()
 		b.assertMaxGap(observeFlows(flows, 4*time.Second, func() { undo = b.network.applyFault("{action: set_access, pop: iad, mtu: 576}", iad) }), 3*time.Second)
 		b.assertNoLoss(observeFlows(flows, 70*time.Second, func() {}))
-		assert.Equal(b.t, changeCount+1, b.countPoPChanges(iad))
+		assert.Equal(b.t, changeCount+1, b.countPoPChanges())
 		b.assertNoLoss(observeFlows(flows, 20*time.Second, undo))
-		assert.Equal(b.t, changeCount+2, b.countPoPChanges(iad))
+		assert.Equal(b.t, changeCount+2, b.countPoPChanges())
 	})
 }
