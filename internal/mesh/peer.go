@@ -97,7 +97,9 @@ type Peer struct {
 func (p *Peer) Configure(config *PeerConfig) {
 	p.mutex.Lock()
 	p.name, p.isLocal = config.Name, config.Profile.IsLocal
-	p.link.SetProfile(config.Profile)
+	profile := config.Profile
+	profile.IsMetered = p.uplink.IsMetered
+	p.link.SetProfile(profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	if p.role != RoleSite {
 		for provider, address := range config.Addresses {

@@ -169,3 +169,18 @@ func TestEdgeStaysAwayFromPoPThatGetsOnlySmallDatagrams(t *testing.T) {
 		assert.Equal(b.t, changeCount+2, b.countPoPChanges())
 	})
 }
+
+func TestMeteredBackupIsIdleUntilNeeded(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 166, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+		b.degradeUplink(0, "add_delay_ms: 10")
+		calls, others := b.startFlowsAtIAD(voice), append(b.startFlowsAtIAD(large), b.startFlowsAtIAD(trading)...)
+		var undo func()
+		b.assertMaxGap(observeFlows(calls, 2*time.Second, func() { undo = b.degradeUplink(0, "down: true") }), 150*time.Millisecond)
+		b.assertNoLoss(observeFlows(append(calls, others...), 10*time.Second, undo))
+		sent, received := b.measureUplinks(2 * time.Minute)
+		bytesPerSecond := (sent[1] + received[1]) / 120
+		b.t.Logf("the idle backup carries %.0f bytes a second", bytesPerSecond)
+		assert.Less(b.t, bytesPerSecond, 50.0)
+	})
+}
