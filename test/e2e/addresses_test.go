@@ -12,6 +12,8 @@ func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 	c.applyManifest(clusterManifest)
 	c.enrollNode(c.backbone, "pop", "east", "join "+c.requireCLI("token join pop east"))
 	c.enrollNode(c.backbone, "pop", "west", "join "+c.requireCLI("token join pop west"))
+	c.startEdge("red-2")
+	client := c.startEdge("red-3")
 	c.requireCLI("status --wait")
 	c.stopNode("controller")
 	c.stopNode("west")
@@ -19,8 +21,7 @@ func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 	c.backbone.requireScript("echo 1 >/proc/sys/net/ipv4/conf/underlay/promote_secondaries; for i in 1 11; do ip address delete 192.0.2.$i/24 dev underlay; done")
 	c.startNode(c.backbone, "controller", "controller")
 	c.startNode(c.backbone, "pop", "west")
-	c.startEdge("red-2")
-	client := c.startEdge("red-3")
+	assert.Contains(t, c.requireCLI("get pop west -o yaml"), "192.0.2.11")
 	client.waitForReply("10.2.0.1")
 
 	c.backbone.requireScript("for i in 1 11; do ip address add 192.0.2.$i/24 dev underlay; ip address delete 192.0.2.$((i+1))/24 dev underlay; done")
