@@ -45,3 +45,14 @@ its 524,288 entries from 32 to 40 bytes, and would not cover hops before the fir
 Routes stay per PoP. A path is as good as its best pair of running members, and an access link as its best uplink and member. Members
 are enumerated only at a PoP with a `set_member` fault. The full-scale check, with one member and one uplink, takes 5.7 s on a busy machine
 (5.2 s before, on an idle one).
+
+## Cost of a second uplink
+
+One run each, with 12 PoPs and 200 voice flows on 4 cores:
+
+| Sites | Uplinks | Cores: edges, emulator, PoPs | Convergence |
+| --- | --- | --- | --- |
+| 2,250 | 1 | 0.96, 0.71, 0.84 | 5.9 s |
+| 2,250 | 2 | 1.07, 0.71, 0.93 | 9.0 s |
+| 9,000 | 1 | 1.71, 0.75, 1.16 | Yes, but the emulator was too late for a valid run |
+| 9,000 | 2 | | None in 3 minutes: at any time, 3,000 to 7,000 edges had no PoP |
