@@ -19,6 +19,7 @@ const (
 	Forged
 	Replayed
 	UnknownPeer
+	CopiedKey
 	HandshakeOverload
 	WrongRole
 	NoSession
@@ -51,6 +52,7 @@ var reasonNames = [None]string{
 	Forged:             "forged",
 	Replayed:           "replayed",
 	UnknownPeer:        "unknown_peer",
+	CopiedKey:          "copied_key",
 	HandshakeOverload:  "handshake_overload",
 	WrongRole:          "wrong_role",
 	NoSession:          "no_session",

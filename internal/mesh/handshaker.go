@@ -190,8 +190,11 @@ func (h *handshaker) answerInitiation(message string, source Address) drop.Reaso
 	if answered == nil {
 		var reason drop.Reason
 		if answered, reason = h.acceptInitiation(message); reason != drop.None {
-			if reason == drop.UnknownPeer {
+			switch reason {
+			case drop.UnknownPeer:
 				h.refuseInitiation([]byte(message), source, wire.RefusedUnknownKey)
+			case drop.CopiedKey:
+				h.refuseInitiation([]byte(message), source, wire.RefusedCopiedKey)
 			}
 			return reason
 		}
@@ -212,11 +215,14 @@ func (h *handshaker) acceptInitiation(message string) (*peerSession, drop.Reason
 	if err != nil {
 		return nil, drop.Forged
 	}
-	peer := h.node.findPeer(peerKey{handshake.RemoteUplink(), publicKey})
+	peer := h.node.findPeer(peerKey{handshake.RemoteHello().Uplink, publicKey})
 	if peer == nil {
-		if peer = h.node.options.AdmitPeer(publicKey, handshake.RemoteUplink()); peer == nil {
+		if peer = h.node.options.AdmitPeer(publicKey, handshake.RemoteHello().Uplink); peer == nil {
 			return nil, drop.UnknownPeer
 		}
+	}
+	if peer.refuseKnownCopy(handshake.RemoteHello()) {
+		return nil, drop.CopiedKey
 	}
 	keys, response, err := handshake.Respond(peer.newHello())
 	if err != nil {

@@ -85,6 +85,7 @@ type Peer struct {
 	qualities   [wire.MaxProviders]link.Quality
 	lastHeardAt time.Duration
 	initiation  initiation
+	keyCopy     keyCopy
 	nextKeyID   uint8
 	isRemoved   bool
 	// staleAddresses are the providers not heard since a site's address changed on another one.

@@ -123,8 +123,8 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 	}
 	run.session = decoded.session
 	peer := run.session.peer
-	if run.session != peer.current.Load() {
-		w.confirmSession(run.session)
+	if run.session != peer.current.Load() && !w.confirmSession(run.session) {
+		return drop.CopiedKey
 	}
 	reception := &run.reception
 	header.AckRequest = max(header.AckRequest, reception.Header.AckRequest)
@@ -153,13 +153,17 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 }
 
 // confirmSession precedes the records of a session's first datagram, so that their replies can use it.
-func (w *Worker) confirmSession(opened *peerSession) {
+func (w *Worker) confirmSession(opened *peerSession) (isAccepted bool) {
 	opened.peer.mutex.Lock()
 	defer opened.peer.mutex.Unlock()
 	if !opened.isConfirmed {
+		defer w.schedulePoll(opened.peer, w.now)
+		if opened.peer.refuseNewCopy(w.now, opened) {
+			return false
+		}
 		opened.peer.confirmSession(w.now, opened)
-		w.schedulePoll(opened.peer, w.now)
 	}
+	return true
 }
 
 func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, value []byte) drop.Reason {

@@ -23,6 +23,7 @@ var (
 	errUnanswered = errors.New("no answer to the handshake: the peer is stopped, runs version 0.1.0, or UDP to its ports is blocked")
 	errWrongKey   = errors.New("handshake refused: the node at the peer's address has another public key")
 	errUnknownKey = errors.New("handshake refused: the peer's configuration does not list this node's key")
+	errCopiedKey  = errors.New("handshake refused: another host runs with this node's key")
 )
 
 // versionError is the other node's wire.Version.
@@ -61,6 +62,7 @@ func (h *handshaker) refuseInitiation(datagram []byte, source Address, cause wir
 				wire.RefusedVersion:    versionError(version).Error(),
 				wire.RefusedWrongKey:   "it is for another public key than this node's",
 				wire.RefusedUnknownKey: "the configuration does not list the sender's key",
+				wire.RefusedCopiedKey:  "another host runs with the sender's key",
 			}[cause])
 		})
 		if cause == wire.RefusedVersion { // Version 1 sends no refusals, but its initiations show it.
@@ -76,6 +78,8 @@ func (h *handshaker) enqueueRefusal(refusal wire.Refusal) drop.Reason {
 		err = versionError(refusal.Version)
 	} else if refusal.Cause == wire.RefusedWrongKey {
 		err = errWrongKey
+	} else if refusal.Cause == wire.RefusedCopiedKey {
+		err = errCopiedKey
 	}
 	isRefused := func(peer *Peer) bool {
 		_, token, ok := wire.ParseInitiationStart(peer.initiation.message)

@@ -109,7 +109,7 @@ func (p *Peer) newHello() session.Hello {
 		p.nextKeyID++
 		index := uint32(p.getSteeringByte())<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
 		if p.FindSession(p.nextKeyID) == nil && table.findSession(index) == nil && lookUp(table, table.initiators, index) == nil {
-			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink}
+			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink, StartTime: uint32(p.node.startTime.Unix())}
 		}
 	}
 }
@@ -195,6 +195,9 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 	p.current.Store(confirmed)
 	if previous == nil || previous.Remote.BootID != confirmed.Remote.BootID {
 		p.removeSessions(func(s *peerSession) bool { return s.isConfirmed && s.Remote.BootID != confirmed.Remote.BootID })
+		if previous != nil {
+			p.keyCopy = keyCopy{bootID: previous.Remote.BootID}
+		}
 		p.connectedAt.Store(int64(now))
 		p.link.Reset(now)
 		return

@@ -12,7 +12,7 @@ import (
 
 const (
 	keySize   = 32
-	helloSize = 9
+	helloSize = 13
 
 	// InitiationSize covers the type, the ephemeral key, the sealed static key and Hello, and a MAC.
 	InitiationSize = 1 + keySize + keySize + wire.TagSize + helloSize + wire.TagSize + macSize
@@ -34,10 +34,13 @@ type Hello struct {
 	// BootID changes when the sender restarts, and with it the origin of the sender's clock.
 	BootID uint32
 	Uplink wire.Uplink
+	// StartTime is when the sender started, in Unix seconds. It only ranks two hosts that run with one key.
+	StartTime uint32
 }
 
 func (h Hello) encode() []byte {
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID), h.Uplink.Encode())
+	encoded := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID)
+	return binary.BigEndian.AppendUint32(append(encoded, h.Uplink.Encode()), h.StartTime)
 }
 
 // Handshake is one side of an unfinished handshake. It is not safe for concurrent use.
@@ -83,8 +86,8 @@ func ReadInitiation(privateKey *ecdh.PrivateKey, initiation []byte) (*Handshake,
 	return handshake, PublicKey(handshake.state.PeerStatic()), nil
 }
 
-// RemoteUplink returns the uplink in the Hello that has been read.
-func (h *Handshake) RemoteUplink() wire.Uplink { return h.remote.Uplink }
+// RemoteHello returns the Hello that has been read.
+func (h *Handshake) RemoteHello() Hello { return h.remote }
 
 // Respond finishes the responder's side and returns the response to send.
 func (h *Handshake) Respond(local Hello) (*Session, []byte, error) {
@@ -123,7 +126,10 @@ func (h *Handshake) readMessage(message []byte) (initiator, responder *noise.Cip
 	if err != nil {
 		return nil, nil, ErrForged
 	}
-	h.remote = Hello{Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:]), Uplink: wire.ParseUplink(hello[8])}
+	h.remote = Hello{
+		Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:]),
+		Uplink: wire.ParseUplink(hello[8]), StartTime: binary.BigEndian.Uint32(hello[9:]),
+	}
 	return initiator, responder, nil
 }
 

@@ -10,6 +10,8 @@ const (
 	RefusedWrongKey
 	// RefusedUnknownKey means that the responder's configuration lacks the initiator's key.
 	RefusedUnknownKey
+	// RefusedCopiedKey means that another host runs with the initiator's key.
+	RefusedCopiedKey
 )
 
 // Refusal answers an initiation. It is not authenticated, so it only explains a failure to operators. Its
