@@ -149,7 +149,6 @@ func (n *Node) NewPeer(publicKey session.PublicKey, role Role, owner any) *Peer 
 
 // NewUplinkPeer is NewPeer for either end of the link over one uplink of an edge.
 func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, role Role, owner any) *Peer {
-	n.random.Uint32() // The seeds of the fault tests were chosen with three draws per peer.
 	peer := &Peer{
 		Owner:       owner,
 		node:        n,

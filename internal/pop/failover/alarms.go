@@ -76,6 +76,7 @@ func (t *Tracker) failRoute(now time.Duration, route *Target, failedHop hop) {
 	if t.lowerGrade(now, route, NewGrade(health.TimedOut)) {
 		t.startProbing(now, route)
 	}
+	route.isBrief = failedHop != hop{} && getAge(&route.loweredAt, now) < health.MinFlapDuration
 }
 
 // raiseAlarm notes that a link to pop has stopped working, perhaps because pop has.

@@ -81,10 +81,21 @@ func TestNoticeSelectsTheBackupUntilTheHoldDownEnds(t *testing.T) {
 	f.reportHop(health.TimedOut, ingress, primaryTransit)
 	assert.False(t, f.IsCurrent(f.now, choice, f.table))
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
-	f.answerProbesAfter(time.Second)
+	f.now += time.Second / 2
+	f.reportHop(health.TimedOut, ingress, primaryTransit)
+	f.answerProbesAfter(time.Second / 2)
 	assert.Equal(t, health.HeldDown, choice.Routes[0].Copies[0].Target.Grade().Reason())
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 	f.answerProbesAfter(holdDown)
+	assert.Equal(t, primary, f.selectCopies()[0].Segments)
+}
+
+func TestBriefNoticesStartNoHoldDown(t *testing.T) {
+	f := newFixture()
+	f.selectCopies()
+	f.reportHop(health.TimedOut, ingress, primaryTransit)
+	require.Equal(t, backup, f.selectCopies()[0].Segments)
+	f.answerProbesAfter(time.Second)
 	assert.Equal(t, primary, f.selectCopies()[0].Segments)
 }
 

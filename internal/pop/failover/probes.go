@@ -98,6 +98,9 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply w
 	if probed.isSite() {
 		t.updateSite(now, probed, reply.SiteReason)
 	} else {
+		if probed.isBrief { // The reply may come a second after the end of a stall, which is no flap.
+			probed.health.CancelFailure()
+		}
 		probed.health.RecordRecovery(now, sentAt, holdDown)
 		t.setGrade(probed, NewGrade(probed.health.GetReason(now)))
 	}

@@ -37,6 +37,8 @@ type Target struct {
 	epoch, failedEpoch wire.Epoch
 	failedHop          hop
 	health             health.Health
+	// isBrief means that notices have failed the route, and none has come health.MinFlapDuration after the first.
+	isBrief bool
 }
 
 type hop struct{ from, to wire.PoPID }
