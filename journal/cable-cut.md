@@ -86,3 +86,54 @@ from 94 to 70 ms on idle cores, but every steady one from 34 to 43 ms.
 
 The trace also showed reports that took up to 0.8 s, a second after a provider outage. While a PoP copied its packets to all providers, the leader saw no
 gap, and so still requested the dead one when the copies ended. It now follows the copy that arrives first, and those reports take at most 0.16 s.
+
+## Searching detours in parallel
+
+All of the above left 1.1 to 2.0 s, because every source of knowledge takes a second. A count on the built-in world at 120 PoPs showed
+what is possible without knowledge. It covers the pairs that lose all four direct paths. A detour works if the fastest provider of both hops does.
+
+| Cable | Pairs | One of the 2 shortest detours works | One of the 2 farthest from the route in delay space | Share of all detours that work: p1, p50 |
+| --- | --- | --- | --- | --- |
+| `red-sea` | 2,464 | 2 | 2,313 | 3%, 36% |
+| `atlantic-north` | 1,678 | 2 | 1,678 | 30%, 47% |
+| `pacific-north` | 1,008 | 61 | 991 | 33%, 56% |
+| `bay-of-bengal` | 2,184 | 91 | 1,374 | 14%, 28% |
+| `americas-east` | 748 | 8 | 384 | 10%, 28% |
+
+So short backups are useless, and backups that the controller chose by geometry would fail up to half of the pairs. That was not built.
+Blind trial needs no model of the world, and two designs of it were:
+
+- **Probes** (commit 3f7ffbe): probe several detours at a time, and take the first that answers.
+- **Copies**: send the call's packets along with those probes.
+
+Virtual time, 60 PoPs, 240 voice and 30 trading flows, one run for each of four cables, two of them without a controller. 201 flows were
+affected. Bandwidth is the sum of the four runs, above that without a search. The rest of the redesign ([local-failover.md](local-failover.md#fault-and-doubt)) is in every row.
+
+| Search | Voice gap p50, ms | Maximum, ms | Voice lost | Added copies | Added control datagrams |
+| --- | --- | --- | --- | --- | --- |
+| None | 869–954 | 1,400 | 7,052 | | |
+| Probes, 4 at a time | 457–629 | 1,047 | 4,431 | 750 | 33,000 |
+| Copies, 1 | 253–350 | 633 | 3,537 | 3,750 | 10,000 |
+| **Copies, 4** | 240–316 | 625 | 2,257 | 11,400 | 19,000 |
+| Copies, 8 | 220–314 | 607 | 2,104 | 22,900 | 28,000 |
+| Copies, 4, mostly through distant PoPs | 226–314 | 625 | 2,201 | 11,500 | 16,000 |
+
+Copies win by the round trip of the probe. One at a time nearly matches the gap, but only because a few packets get through, as the loss shows.
+Preferring distant PoPs raised the share of working detours from 36 to 46% on paper, and changed nothing. What remains of the longest gaps is
+detection, the notice, and a detour that takes up to 260 ms one way.
+
+At first the copies were expedited. That started fast acknowledgements, checks and fill on every path tried: at 40 PoPs, 7,000 to 10,000
+more control datagrams a second over a 6 s run. As standard traffic they cost up to 20 ms of the longest gap, and are dropped first in an overload.
+
+### False alarms
+
+A search needs symptoms at two PoPs within 500 ms. Virtual time, 30 PoPs, 100 voice flows:
+
+| Disturbance | Calls moved | Hedged packets | Search probes (both designs) | Search copies |
+| --- | --- | --- | --- | --- |
+| 20 s of late hosts, of 40 ms jitter, or of 0.5% loss, also in bursts | 0 | 0 | 0 | 0 |
+| 20 s in which every node stalls for 50 to 300 ms every 3 s | 0 | 240 | 0 | 0 |
+| One PoP stalls for 600 ms | 0 | 288 | 0 | 0 |
+| Two PoPs do so at once | 0 | 566 | 172 | 544 |
+
+The lab counts each copy's route as a path change, so `max_per_flow` reaches 60 to 250 in a run with a cut, against under 10 before.

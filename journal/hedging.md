@@ -92,3 +92,8 @@ would not help after its restart, because a handshake needs both directions, so 
 Chaos seed 509 pauses a PoP, and kills it 42 s later. In virtual time, calls still avoided it 60.3 s after the pause began, at a stretch of 3.6.
 The hold-down of a second failure ended 58 s after the first *verdict*, which now came half a second later, and the new epoch
 needed the rest. With 55 s the run passes.
+
+## Later changes
+
+Hedge tags became [sequence tags](packet-replication.md). Other classes no longer wait for the verdict, and a last PoP that works one way
+now sends to both PoPs of a destination ([local-failover.md](local-failover.md#fault-and-doubt)).

@@ -49,3 +49,48 @@ packets, in all five seeds. The hold-down had moved one copy to a substitute pro
 | Two-copy classes ignore the hold-down of a provider, and of one of their routes | Built. A flap of one copy costs nothing, so the hold-down protected nothing. Five outages in a row, 1.5 s apart, now lose no packet. |
 
 Whether this caused the five losses is not known. A PoP that dropped its expedited backlog after a stall ([overload.md](overload.md)) would explain them too.
+
+## Fault and doubt
+
+The tracker had grown five states, three risks, four reachabilities, silences with an expiry, suspicions with a refutation, and a separate
+confirmation after an undrain. They answered two questions: is this known to be broken, and is there a reason to wait for a probe? A
+route now has one health reason for each. Three notices became one, and every doubt ends with a reply, never with a timer.
+
+That made one rule possible: calls leave their planned route only for a fault and are hedged on a doubt, and everything else leaves for
+either. A PoP that doubts its whole backbone can then ask its edges to hedge, which moves nothing if it was only a stall.
+Longest gaps in virtual time, 24 PoPs, flows of 50 packets a second, one run per PoP:
+
+| Fault | 0.1.0 | Now |
+| --- | --- | --- |
+| `lhr`, `syd` or `sin` loses its backbone: voice | 940, 948, 932 ms | 242, 327, 283 ms |
+| `sin` is killed or `lhr` paused: default | 951, 1,020 ms | 323, 380 ms |
+| The same: voice | 317, 360 ms | 318, 360 ms |
+
+Moving at the first doubt alone left the second row at 883 and 1,020 ms. It needed links that call a peer unresponsive under any steady
+traffic, and the same move at the edge.
+
+Choosing a detour took five map lookups for each PoP, and 5 to 8% of an overloaded lab. One slice of per-PoP state took it from 11 to 3 µs.
+
+## Two flap memories
+
+Chaos seed 406 left a call at a stretch of 1.13 to 1.20, 5 s after a cable's repair. I guessed that the hold-downs added up to over 5 s. But the
+round with the cut passed alone, in 6 real and 10 virtual runs. With the 75 s before it, all 10 virtual runs failed.
+
+`iad` had been killed 44 s earlier. Its restart cleared the flap of the link from `nrt`, but not that of the route from `sin` over it. So the cut was the route's
+second failure: its ingress held it down for 15 s, while the controller saw a healthy link, kept planning that route, and offered no close substitute.
+Now an epoch that is newer than a failure which a link reported ends the route's hold-down. Without a controller the damping stays.
+
+A second hold-down came from timing. A route over a failed link is probed only once a second, so after a stall of 950 ms its first reply
+could look like the end of a real outage. The test passed by the phase of its probes alone. A route's failure now counts only if its notices go on for 300 ms.
+
+## A last PoP that works one way
+
+Without replies an ingress cannot choose, so it now copies: a packet without a working route also goes directly to each PoP of its
+destination. That fixed the cases without a controller and with a failed access link. Two remain, each with three or more faults: that
+PoP restarts, and its handshakes lack a way back; or a provider fails without a controller, and the copies keep that provider.
+
+## A lost packet in a partition
+
+Full-size runs sometimes counted one lost packet in a partition from the controller. Their next event was always a provider outage, and the checker
+assigns a loss to the time at which the packet should have arrived. A run with five partitions and nothing else, `lossless-partitions`, delivered all 289,680 packets at 12 PoPs.
+That supports, but does not prove, that the packet was a late one that met the outage.
