@@ -21,6 +21,8 @@ type sample struct {
 	wireBytes, datagramCount, missingCount int
 	// The transmission of delayingBytes is part of delay, because the base delay is that of a probe.
 	delayingBytes int
+	// isUncertain is set if wireBytes include foreign ones, which a full queue may have dropped.
+	isUncertain bool
 }
 
 // sharing compares the delay of datagrams with that of a datagram from another peer, which arrived
@@ -45,6 +47,7 @@ type bin struct {
 func (s *sample) addSample(other *sample) {
 	s.arrivedAt, s.delay = max(s.arrivedAt, other.arrivedAt), min(s.delay, other.delay)
 	s.addSharing(other.sharing)
+	s.isUncertain = s.isUncertain || other.isUncertain
 	s.wireBytes += other.wireBytes
 	s.datagramCount += other.datagramCount
 	s.missingCount += other.missingCount
@@ -111,7 +114,7 @@ func (l arrivalLog) computeBound() (bound measurement) {
 	for index := range l {
 		first := &l[index]
 		byteCount := -first.firstBytes
-		for next := index; next < len(l) && l[next].arrivedAt < first.arrivedAt+2*testDuration; next++ {
+		for next := index; next < len(l) && !l[next].isUncertain && l[next].arrivedAt < first.arrivedAt+2*testDuration; next++ {
 			byteCount += l[next].wireBytes
 			duration := l[next].arrivedAt - first.firstArrivedAt
 			rateBps := min(computeRate(byteCount, duration), computeRate(byteCount+first.firstDelayingBytes, max(duration+first.firstDelay, minMeasuredDuration)))

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -34,6 +35,7 @@ const (
 type Node struct {
 	ports                   [wire.MaxProviders]port
 	nextPollAt, nextCheckAt atomic.Int64
+	clockOffset             atomic.Uint32
 	// exemptionTimes is indexed by flow label.
 	exemptionTimes [4096]atomic.Int64
 
@@ -42,8 +44,13 @@ type Node struct {
 	peers       []*Peer
 	testedPaths []*path
 	updatedAt   time.Duration
-	// withheldFraction is copied to each resource at its next update.
+	// peersByPoP holds the links that share their paths.
+	peersByPoP       [][]*Peer
+	ownLoads         []*controlv1.ResourceLoad
+	siblingLoads     map[resourceKey][]*controlv1.ResourceLoad
 	withheldFraction float64
+	hasSiblings      bool
+	member           uint32
 	// Each burst moves burstBudgetAt ahead by burstInterval.
 	lastBurstAt, burstBudgetAt time.Duration
 }
@@ -53,10 +60,11 @@ type port struct {
 	inbound  inboundPort
 }
 
-// Peer holds the paths to and from another PoP.
+// Peer holds the paths to and from one member of another PoP.
 type Peer struct {
 	// Owner is the value given to NewPeer.
 	Owner any
+	pop   wire.PoPID
 	paths [wire.MaxProviders]path
 }
 
@@ -80,6 +88,8 @@ type Sender interface {
 type policer struct {
 	qos.Bucket
 	extraBurst atomic.Int64
+	// hasExceeded is set when a packet may have been dropped.
+	hasExceeded atomic.Bool
 }
 
 // getDropRange returns the range of the backlog over which the drop probability rises from 0 to 1.
@@ -91,6 +101,9 @@ func (g *policer) getDropRange() time.Duration {
 // getExcess returns the drop probability, which continues above 1.
 func (g *policer) getExcess(now time.Duration) float64 {
 	if excess := g.GetBacklog(now) - g.getBurst(); excess > 0 {
+		if !g.hasExceeded.Load() {
+			g.hasExceeded.Store(true)
+		}
 		return float64(excess) / float64(g.getDropRange())
 	}
 	return 0
@@ -122,8 +135,8 @@ type outbound struct {
 }
 
 // NewPeer returns a peer whose paths have no capacity yet.
-func NewPeer(owner any) *Peer {
-	peer := &Peer{Owner: owner}
+func NewPeer(owner any, pop wire.PoPID) *Peer {
+	peer := &Peer{Owner: owner, pop: pop}
 	for provider := range peer.paths {
 		peer.paths[provider].peer, peer.paths[provider].provider = peer, wire.ProviderID(provider)
 	}
@@ -131,11 +144,17 @@ func NewPeer(owner any) *Peer {
 }
 
 // Configure replaces the peers and the declared capacities, in bit/s. It calls getCapacity with a
-// nil peer for a port.
+// nil peer for a port. The peers of one PoP must be adjacent.
 func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID) float64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.peers, n.testedPaths = peers, nil
+	n.peers, n.peersByPoP, n.testedPaths = peers, nil, nil
+	start := 0
+	for index, peer := range peers {
+		if index+1 == len(peers) || peers[index+1].pop != peer.pop {
+			n.peersByPoP, start = append(n.peersByPoP, peers[start:index+1]), index+1
+		}
+	}
 	for provider := range wire.ProviderID(wire.MaxProviders) {
 		port, portBps := &n.ports[provider], getCapacity(nil, provider)
 		port.outbound.estimate.declaredBps = portBps
@@ -150,22 +169,27 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 	}
 }
 
-// SetLeasedFraction limits this process to fraction, initially 1, of the declared capacity of every
-// port and path. It takes effect within updateInterval.
-func (n *Node) SetLeasedFraction(fraction float64) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.withheldFraction = 1 - fraction
-}
-
+// updatePolicer gives each part the whole limit outside a backoff, so that traffic moves between members without loss.
 func (o *outbound) updatePolicer(now time.Duration) {
-	o.policer.setLimit(o.getLimit(now), o.load.getMean())
+	if now < o.backoffUntil {
+		o.policer.setLimit(o.getOwnLimit(now), o.ownLoad.getMean())
+	} else {
+		o.policer.setLimit(o.getLimit(now), o.load.getMean())
+	}
 }
 
-func (o *outbound) updateLoad(now, elapsed time.Duration, withheldFraction float64) {
-	o.withheldFraction = withheldFraction
-	o.updateRates(now, elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
-	o.updatePolicer(now)
+// updateLoads measures the node's parts of one path or port.
+func (n *Node) updateLoads(now, elapsed time.Duration, key resourceKey, output *actions, parts ...*outbound) {
+	resources := make([]*resource, 0, wire.MaxMembers)
+	for _, o := range parts {
+		o.measureOwnLoad(elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
+		resources = append(resources, &o.resource)
+	}
+	n.combineParts(now, key, output, resources...)
+	for _, o := range parts {
+		o.updateBackoff(now, o.policer.hasExceeded.Swap(false))
+		o.updatePolicer(now)
+	}
 }
 
 // RecordSend counts bytes of any class that were sent to peer. If isOffsetDue is set, they should
@@ -192,7 +216,7 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 	}
 	sent.offsetSentAt.Store(int64(now))
 	sent.offsetDueBytes.Store(sent.sentBytes.Load() + bytesPerOffset)
-	return uint32(port.sentBytes.Add(wire.RecordHeaderSize+wire.PortOffsetSize) + port.paddedBytes.Load()), true
+	return uint32(port.sentBytes.Add(wire.RecordHeaderSize+wire.PortOffsetSize) + port.paddedBytes.Load() + port.foreign.countBytes(now, paddingBytes > 0)), true
 }
 
 // AdmitsBulk reports whether the path to peer and its port are under the utilization limit. The

@@ -13,7 +13,7 @@ import (
 func TestPolicerSpreadsDropsOverPeriodicFlows(t *testing.T) {
 	const packetBytes, interval, roundCount = 1250, 10 * time.Millisecond, 1000
 	var node Node
-	peer := NewPeer(nil)
+	peer := NewPeer(nil, 1)
 	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 48e6 / policerUtilization })
 	admittedCounts := make([]int, 50) // 1 Mbit/s each.
 	for now := time.Hour; now < time.Hour+roundCount*interval; now += interval {
@@ -30,7 +30,7 @@ func TestPolicerSpreadsDropsOverPeriodicFlows(t *testing.T) {
 func TestPolicerPassesTheBacklogOfALateHost(t *testing.T) {
 	const capacityBps, stallDuration = 10e6, 50 * time.Millisecond
 	var node Node
-	peer := NewPeer(nil)
+	peer := NewPeer(nil, 1)
 	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return capacityBps })
 	port := &node.ports[0].outbound
 	for _, limited := range []*outbound{&port.outbound, &peer.paths[0].outbound.outbound} {

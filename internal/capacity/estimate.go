@@ -39,6 +39,8 @@ type estimate struct {
 	measuredAt  time.Duration
 	// maxQueueBps is the highest rate of an overflow or a confirmed queue during this cut.
 	maxQueueBps float64
+	// version counts the changes of measuredBps by all parts of a shared link.
+	version uint32
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
 }
@@ -53,6 +55,7 @@ func (e *estimate) getCapacity() float64 {
 }
 
 func (e *estimate) setCapacity(result measurement) {
+	previousBps := e.measuredBps
 	e.measuredAt = result.measuredAt
 	healthyBps := e.declaredBps * maxCutFactor
 	if e.isReduced() { // Hysteresis: the planned load of the declared capacity must fit.
@@ -62,6 +65,9 @@ func (e *estimate) setCapacity(result measurement) {
 		e.measuredBps = 0
 	} else if math.Abs(rateBps/e.getCapacity()-1) > tolerance {
 		e.measuredBps = rateBps
+	}
+	if e.measuredBps != previousBps {
+		e.version++
 	}
 }
 

@@ -6,9 +6,6 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// backoffDuration is how long rate grants bind planned traffic after the port was at its limit.
-const backoffDuration = 2 * time.Second
-
 // divideInboundPort tells each tested path its share of the port's limit and of its next load test.
 func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, output *actions) {
 	port := &n.ports[provider].inbound
@@ -29,17 +26,23 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 	}
 }
 
+// isAtLimit allows for the errors of the shares on a shared port.
+func (p *inboundPort) isAtLimit(now time.Duration) bool {
+	bindingFactor := 0.995
+	if p.foreignShare > tolerance {
+		bindingFactor = 0.975
+	}
+	return p.load.getMean() > p.getLimit(now)*bindingFactor
+}
+
 // divideLimit gives each loaded path a rate grant.
 func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
-	const bindingFactor, usedFraction = 0.995, 0.8
-	limitBps, kind := p.getLimit(now), wire.FeedbackGrant
-	if p.load.getSustained() > limitBps || now < p.backoffUntil && p.load.getMean() > limitBps*bindingFactor {
-		p.backoffUntil = now + backoffDuration
-	}
+	const usedFraction = 0.8
+	kind := wire.FeedbackGrant
 	if now < p.backoffUntil {
 		kind = wire.FeedbackBackoff
 	}
-	spareBps, loadedBps, limitedCount := limitBps-p.load.getRate(), 1.0, 0
+	spareBps, loadedBps, limitedCount := p.getOwnLimit(now)-p.ownLoad.getRate(), 1.0, 0
 	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }
 	for _, received := range loaded {
 		if loadedBps += received.inbound.load.getRate(); isLimited(&received.inbound) {

@@ -25,6 +25,7 @@ type inbound struct {
 	// receivedBytes excludes paddedBytes.
 	receivedBytes, paddedBytes uint64
 	queueDetector
+	foreign foreignTraffic
 	// isTested is set if padding has arrived since the last update.
 	isTested bool
 }
@@ -33,7 +34,8 @@ func (i *inbound) recordSample(s *sample, paddedBytes int) {
 	i.receivedBytes += uint64(s.wireBytes - paddedBytes)
 	i.paddedBytes += uint64(paddedBytes)
 	i.isTested = i.isTested || paddedBytes > 0
-	i.addSample(s)
+	extended := i.foreign.extendSample(*s, paddedBytes > 0)
+	i.addSample(&extended)
 }
 
 type inboundPath struct {
@@ -51,6 +53,8 @@ type inboundPath struct {
 	// Until congestedUntil, a full queue explains loss.
 	congestedUntil time.Duration
 	backup         backup
+	// foreignUntil is when the last wire.FeedbackForeignLoad expires.
+	foreignUntil time.Duration
 }
 
 type inboundPort struct {
@@ -59,12 +63,11 @@ type inboundPort struct {
 	inbound
 	resource
 	delayedPaths []*path
-	backoffUntil time.Duration
 	previous     peerSample
 }
 
 type peerSample struct {
-	peer             *Peer
+	pop              wire.PoPID
 	arrivedAt, delay time.Duration
 }
 
@@ -151,7 +154,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	}
 	port.mutex.Unlock()
 
-	output.callSender(sender)
+	n.callSender(sender, &output)
 	return isCongested
 }
 
@@ -178,11 +181,11 @@ func (p *inboundPath) recordPortOffset(s *sample, offset uint32) {
 	p.portOffset = offset
 }
 
-// compareDelay relies on heartbeats, which bring a datagram from another peer about every 20 ms.
+// compareDelay relies on heartbeats, which bring a datagram from another PoP about every 20 ms.
 func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 	const maxAge = 100 * time.Millisecond
 	previous := p.previous
-	if p.previous = (peerSample{peer, s.arrivedAt, s.delay}); previous.peer == peer || s.arrivedAt-previous.arrivedAt > maxAge {
+	if p.previous = (peerSample{peer.pop, s.arrivedAt, s.delay}); previous.pop == peer.pop || s.arrivedAt-previous.arrivedAt > maxAge {
 		return sharing{}
 	}
 	return sharing{s.delay, min(previous.delay, s.delay)}
@@ -191,7 +194,7 @@ func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 // checkQueues measures the queues that have ended at the port, and reports those of its paths.
 func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 	if fit := p.arrivals.fitPeak(p.takePeak(now)); fit.isQueue && fit.isPortQueue() && (fit.isOverflow || fit.rateBps > minCapacityBps) {
-		p.recordQueue(measurement{rateBps: fit.rateBps, measuredAt: fit.getStart()}, fit.isOverflow)
+		p.recordQueue(measurement{fit.rateBps, fit.getStart()}, fit.isOverflow)
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
 		state := &received.inbound
@@ -247,10 +250,13 @@ func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
 // updateInbound measures the load and the lower bounds of one port and its paths.
 func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
-	port.withheldFraction = n.withheldFraction
-	if port.updateRates(now, elapsed, port.receivedBytes, port.paddedBytes); port.isTested {
+	port.measureOwnLoad(elapsed, port.receivedBytes, port.paddedBytes)
+	n.combineParts(now, resourceKey{provider: uint32(provider), isInbound: true}, output, &port.resource)
+	if port.isTested {
 		port.recordBound(port.arrivals.selectBins(start, now).computeBound())
 	}
+	port.updateBackoff(now, port.isAtLimit(now))
+	port.foreign.loadBps = port.getForeignLoad()
 	port.isTested = false
 	for _, peer := range n.peers {
 		received := &peer.paths[provider]
@@ -259,6 +265,9 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 			output.addFeedback(received, state.describeBounds(start, now))
 		}
 		state.wasTested, state.isTested = state.isTested, false
+		if now > state.foreignUntil {
+			state.foreign.loadBps = 0
+		}
 		received.restoreBackup(now, output)
 	}
 	if port.isBusy() || port.getTestLevel(now) > 0 {

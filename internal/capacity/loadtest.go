@@ -79,16 +79,26 @@ func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *res
 }
 
 // updateOutbound measures the load of one port and its paths, and sets the rates of their tests.
-func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID) {
+func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port := &n.ports[provider].outbound
-	port.updateLoad(now, elapsed, n.withheldFraction)
+	n.updateLoads(now, elapsed, resourceKey{provider: uint32(provider)}, output, &port.outbound)
+	port.foreign.setLoad(port.getForeignLoad())
+	for _, peers := range n.peersByPoP {
+		parts := make([]*outbound, 0, wire.MaxMembers)
+		for _, peer := range peers {
+			parts = append(parts, &peer.paths[provider].outbound.outbound)
+		}
+		n.updateLoads(now, elapsed, resourceKey{peer: uint32(peers[0].pop), provider: uint32(provider)}, output, parts...)
+	}
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
-		state.updateLoad(now, elapsed, n.withheldFraction)
+		if foreignBps := state.getForeignLoad(); foreignBps > idleBps && (state.leader == nil || state.ownLoad.getRate() > idleBps) {
+			output.addFeedback(&peer.paths[provider], wire.LoadFeedback{Kind: wire.FeedbackForeignLoad, PathKbps: toKbps(foreignBps)})
+		}
 		state.tests[senderTest].rateBps = 0
 		state.tests[receiverTest].rateBps = min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
 	}
-	for _, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.load }) {
+	for _, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.ownLoad }) {
 		state := &share.outbound
 		rateBps := min(share.paddingBps, state.getMaxPadding(state.getTestLevel(now)))
 		if state.hasGrant(now) { // The receiver's other paths are not tested at this time.
@@ -118,14 +128,14 @@ func (p *outboundPath) computeReceiverTestRate(now time.Duration) (rateBps float
 // startBurst is rate-limited, because a provider may shorten thousands of paths at once.
 func (n *Node) startBurst(now time.Duration, sent *path) {
 	state, port := &sent.outbound, &n.ports[sent.provider].outbound
-	if now-state.burstAt < time.Second || n.burstBudgetAt-now > time.Second {
+	if state.leader != nil || now-state.burstAt < time.Second || n.burstBudgetAt-now > time.Second {
 		return
 	}
 	state.burstAt = max(now, n.lastBurstAt+2*burstDuration)
 	n.lastBurstAt, n.burstBudgetAt = state.burstAt, max(n.burstBudgetAt, now)+burstInterval
 	state.burst.rateBps = max(min(state.getCapacity()*route.TargetUtilization-state.load.getRate(),
 		port.getCapacity()*route.TargetUtilization-port.load.getRate(), maxBurstBps), 0)
-	if state.hasGrant(now) && state.grantBps-state.load.getRate() < state.burst.rateBps/8 { // The peer's port is full.
+	if state.hasGrant(now) && state.grantBps-state.ownLoad.getRate() < state.burst.rateBps/8 { // The peer's port is full.
 		state.burst.rateBps = 0
 	}
 	if !slices.Contains(n.testedPaths, sent) {
@@ -155,7 +165,7 @@ func (p *padder) takeBytes(now, phase, duration time.Duration, tested *outbound)
 	if end-start < paddingInterval/8 {
 		return 0
 	}
-	sentBytes, loadBytesPerSecond := float64(tested.sentBytes.Load()), tested.load.getRate()/8
+	sentBytes, loadBytesPerSecond := float64(tested.sentBytes.Load()), tested.ownLoad.getRate()/8
 	if p.sentUntil < now-phase {
 		p.expectedBytes = sentBytes + loadBytesPerSecond*policerBurst.Seconds() + 2*wire.UnderlayMTU
 	}
@@ -167,10 +177,10 @@ func (p *padder) takeBytes(now, phase, duration time.Duration, tested *outbound)
 }
 
 // planPadding returns when the path next needs padding.
-func (p *path) planPadding(now time.Duration, output *actions) (nextPollAt time.Duration) {
+func (p *path) planPadding(now time.Duration, clockOffset wire.Timestamp, output *actions) (nextPollAt time.Duration) {
 	state, clock := &p.outbound, wire.NewTimestamp(now)
 	wireBytes, rateBps, delay, hasTrickle := 0, 0.0, testPeriod, now-state.burstAt < burstQueueDuration
-	for kind, testClock := range [testCount]wire.Timestamp{senderTest: clock, receiverTest: clock + state.rawDelay} {
+	for kind, testClock := range [testCount]wire.Timestamp{senderTest: clock + clockOffset, receiverTest: clock + state.rawDelay} {
 		test, phase := &state.tests[kind], time.Duration(testClock)*time.Microsecond%testPeriod
 		if test.rateBps == 0 {
 			continue

@@ -25,7 +25,7 @@ type loopback struct {
 
 func newLoopback() *loopback {
 	l := &loopback{
-		peer: NewPeer(nil), capacityBps: 40e6, getDelay: func() time.Duration { return 0 }, isLost: func() bool { return false },
+		peer: NewPeer(nil, 1), capacityBps: 40e6, getDelay: func() time.Duration { return 0 }, isLost: func() bool { return false },
 		now: 1<<32*time.Microsecond - 5*time.Second, // Timestamps wrap during each test.
 	}
 	l.Configure([]*Peer{l.peer}, func(peer *Peer, _ wire.ProviderID) float64 {
@@ -122,7 +122,7 @@ func TestLeasedFractionScalesTheLimit(t *testing.T) {
 	l := newLoopback()
 	sent := &l.peer.paths[0].outbound
 	for _, fraction := range []float64{0.25, 0.5} {
-		l.SetLeasedFraction(fraction)
+		l.SetSiblings(Siblings{WithheldFraction: 1 - fraction})
 		l.sendFor(2 * time.Second)
 		initialBytes := sent.sentBytes.Load() + sent.paddedBytes.Load()
 		l.sendFor(5 * time.Second)

@@ -37,7 +37,8 @@ type outboundPort struct {
 	outbound
 	// queue is the last one that may have been at this port, as reporter saw it.
 	queue    measurement
-	reporter *path
+	reporter wire.PoPID
+	foreign  foreignOffset
 }
 
 func (p *outboundPath) hasGrant(now time.Duration) bool {
@@ -58,7 +59,7 @@ func (n *Node) HandleFeedback(now time.Duration, peer *Peer, feedback wire.LoadF
 func (o *outbound) isCutBelowLoad(previousBps float64) bool {
 	capacityBps := o.getCapacity()
 	return capacityBps < previousBps*fullUtilization && (o.load.getRate() > capacityBps ||
-		float64(o.sentBytes.Load()-o.load.byteCount) > capacityBps/8*updateInterval.Seconds())
+		float64(o.sentBytes.Load()-o.ownLoad.byteCount) > o.getShare()*capacityBps/8*updateInterval.Seconds())
 }
 
 func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFeedback) (hasChanged, isOverloaded bool) {
@@ -85,6 +86,8 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		n.startBurst(now, sent)
 	case wire.FeedbackGrant, wire.FeedbackBackoff:
 		state.setGrant(now, &feedback)
+	case wire.FeedbackForeignLoad:
+		sent.inbound.foreign.loadBps, sent.inbound.foreignUntil = pathResult.rateBps, now+3*updateInterval
 	case wire.FeedbackBackup:
 		sent.inbound.backup = backup{estimates: feedback, receivedAt: now}
 	case wire.FeedbackRestore:
@@ -110,8 +113,11 @@ func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) 
 // attributeQueue takes the rates of a path and of its port during a queue that was at one of them.
 func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOverflow bool) {
 	state, port := &sent.outbound, &n.ports[sent.provider].outbound
+	if state.hasSurged() || port.hasSurged() {
+		return
+	}
 	if portQueue.rateBps > 0 {
-		isCertain := pathQueue.rateBps == 0 || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
+		isCertain := pathQueue.rateBps == 0 && (!state.isShared || !state.isBusy()) || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
 		// The bytes of a port with one loaded path fit as well as those of that path, but for chance.
 		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-fullUtilization && portQueue.rateBps < port.getCapacity()/2
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain && !isPathFull)
@@ -119,19 +125,23 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
 	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
 	// Without load of its own, the path has only seen the queue of another.
-	hasLoad := pathQueue.rateBps > minCapacityBps || isOverflow && (state.load.getPeak() > minCapacityBps || isBurst)
-	if hasLoad && !isPortFull {
-		state.recordQueue(pathQueue, isOverflow || isBurst)
+	hasLoad := pathQueue.rateBps > minCapacityBps || isOverflow && pathQueue.rateBps > 0 && (state.load.getPeak() > minCapacityBps || isBurst)
+	switch {
+	case !hasLoad || isPortFull:
+	case isBurst:
+		state.estimate.recordQueue(pathQueue, true)
+	default:
+		state.recordQueue(pathQueue, isOverflow)
 	}
 }
 
 // recordPortQueue attributes a queue to the port if isCertain is set, or two paths saw it at the same time.
 func (n *Node) recordPortQueue(sent *path, queue measurement, isOverflow, isCertain bool) {
 	port := &n.ports[sent.provider].outbound
-	if port.reporter != sent && (port.queue.measuredAt-queue.measuredAt).Abs() < maxQueueDuration {
+	if port.reporter != sent.peer.pop && (port.queue.measuredAt-queue.measuredAt).Abs() < maxQueueDuration {
 		queue.rateBps, isCertain = (queue.rateBps+port.queue.rateBps)/2, true
 	}
-	if port.queue, port.reporter = queue, sent; !isCertain {
+	if port.queue, port.reporter = queue, sent.peer.pop; !isCertain {
 		return
 	}
 	previousBps := port.getCapacity()
@@ -140,7 +150,7 @@ func (n *Node) recordPortQueue(sent *path, queue measurement, isOverflow, isCert
 	}
 	for _, peer := range n.peers { // The port's queues may have been attributed to its paths.
 		if state := &peer.paths[sent.provider].outbound; queue.measuredAt-state.estimate.candidate.measuredAt < maxConfirmationAge {
-			state.estimate = estimate{declaredBps: state.estimate.declaredBps}
+			state.estimate = estimate{declaredBps: state.estimate.declaredBps, version: state.estimate.version + 1}
 		}
 	}
 }

@@ -35,8 +35,9 @@ func (a *actions) addFeedback(received *path, feedback wire.LoadFeedback) {
 	a.feedback = append(a.feedback, pendingFeedback{received.peer, feedback})
 }
 
-func (a *actions) callSender(sender Sender) {
+func (n *Node) callSender(sender Sender, a *actions) {
 	for _, message := range a.feedback {
+		message.RawDelay += wire.Timestamp(n.clockOffset.Load())
 		sender.SendFeedback(message.peer, message.LoadFeedback)
 	}
 	for _, padding := range a.padding {
@@ -55,7 +56,7 @@ func (n *Node) Poll(now time.Duration, sender Sender) time.Duration {
 	}
 	var output actions
 	nextPollAt := n.runTimers(now, &output)
-	output.callSender(sender)
+	n.callSender(sender, &output)
 	return nextPollAt
 }
 
@@ -65,7 +66,7 @@ func (n *Node) runTimers(now time.Duration, output *actions) (nextPollAt time.Du
 	elapsed := now - n.updatedAt
 	if isUpdateDue := elapsed >= updateInterval; isUpdateDue || now >= time.Duration(n.nextCheckAt.Load()) {
 		if n.nextCheckAt.Store(int64(now + checkInterval)); isUpdateDue {
-			n.updatedAt, n.testedPaths = now, n.testedPaths[:0]
+			n.updatedAt, n.testedPaths, n.ownLoads = now, n.testedPaths[:0], nil
 		}
 		for provider := range wire.ProviderID(wire.MaxProviders) {
 			if n.ports[provider].outbound.estimate.declaredBps > 0 {
@@ -75,7 +76,7 @@ func (n *Node) runTimers(now time.Duration, output *actions) (nextPollAt time.Du
 	}
 	nextPollAt = min(n.updatedAt+updateInterval, time.Duration(n.nextCheckAt.Load()))
 	for _, tested := range n.testedPaths {
-		nextPollAt = min(nextPollAt, tested.planPadding(now, output))
+		nextPollAt = min(nextPollAt, tested.planPadding(now, wire.Timestamp(n.clockOffset.Load()), output))
 	}
 	n.nextPollAt.Store(int64(nextPollAt))
 	return nextPollAt
@@ -89,7 +90,7 @@ func (n *Node) pollPort(now, elapsed time.Duration, provider wire.ProviderID, ou
 	previousBps := port.estimate.measuredBps
 	if port.checkQueues(now, output); elapsed >= updateInterval {
 		n.updateInbound(now, elapsed, provider, output)
-		n.updateOutbound(now, elapsed, provider)
+		n.updateOutbound(now, elapsed, provider, output)
 		n.sendBackups(now, provider, output)
 	}
 	output.hasChanged = output.hasChanged || port.estimate.measuredBps != previousBps

@@ -28,14 +28,15 @@ var testBoosts = [...]float64{1 / route.TargetUtilization, 1.4, 1.7}
 // A load test is conclusive if it gives a lower bound of the capacity under which the load is within
 // the limit. Otherwise the next test has a higher level, and then that bound limits bulk.
 type resource struct {
-	// load excludes padding.
+	part
+	// These are the sums of all parts. load excludes padding.
 	load, padding loadMeter
 	estimate      estimate
 	// bounds holds the highest lower bound of each recent testPeriod.
 	bounds       [3]measurement
 	conclusiveAt time.Duration
-	// withheldFraction of the declared capacity is leased to other processes.
-	withheldFraction float64
+	// Until backoffUntil, each part, and each sender to an inbound port, is held to its share.
+	backoffUntil time.Duration
 }
 
 // getCapacity returns the rate from which all limits, rate grants and load tests are derived.
@@ -43,18 +44,35 @@ func (r *resource) getCapacity() float64 {
 	return min(r.estimate.getCapacity(), r.estimate.declaredBps*(1-r.withheldFraction))
 }
 
-// updateRates takes cumulative byte counts.
-func (r *resource) updateRates(now, elapsed time.Duration, loadBytes, paddedBytes uint64) {
-	r.load.update(loadBytes, elapsed)
-	r.padding.update(paddedBytes, elapsed)
+func (r *resource) addRates(now time.Duration, loadBps, paddingBps float64) {
+	r.load.addRate(loadBps)
+	r.padding.addRate(paddingBps)
 	if r.load.getRate() < minCapacityBps && !r.estimate.isReduced() {
 		r.conclusiveAt = now
 	}
 }
 
+// updateBackoff starts a backoff when the limit is exceeded, and extends it while isBinding is set.
+func (r *resource) updateBackoff(now time.Duration, isBinding bool) {
+	const backoffDuration = 2 * time.Second
+	if r.load.getSustained() > r.getLimit(now) || now < r.backoffUntil && isBinding {
+		r.backoffUntil = now + backoffDuration
+	}
+}
+
 func (r *resource) recordQueue(queue measurement, isUrgent bool) {
+	isUsable := r.leader == nil && !r.hasSurged()
+	if isUsable && r.isShared {
+		queue, isUsable = r.correctSharedQueue(queue, isUrgent)
+	}
+	if !isUsable {
+		return
+	}
 	if isUrgent || queue.rateBps > r.load.getSustained()*(1+tolerance) { // A link that is slower than its load overflows.
 		r.estimate.recordQueue(queue, isUrgent)
+	}
+	if isUrgent && r.estimate.isReduced() { // The other parts may have lost nothing.
+		r.estimate.maxQueueBps = max(r.estimate.maxQueueBps, min(queue.rateBps+r.getForeignLoad(), 2*queue.rateBps))
 	}
 	// A bound is about a datagram short of the capacity, so a full link may need a queue to confirm it.
 	if capacityBps := r.getCapacity(); queue.rateBps > capacityBps*(1-tolerance/2) && r.getRecentBound(queue.measuredAt) > capacityBps*healthyFactor {
@@ -63,7 +81,7 @@ func (r *resource) recordQueue(queue measurement, isUrgent bool) {
 }
 
 func (r *resource) recordBound(bound measurement) {
-	if bound.rateBps == 0 {
+	if bound.rateBps == 0 || r.leader != nil {
 		return
 	}
 	r.estimate.recordBound(bound)
@@ -113,6 +131,8 @@ func (r *resource) getMaxUtilization() float64 { return policerUtilization - r.g
 func (r *resource) getTestLevel(now time.Duration) int {
 	isUncertain := r.isInDoubt(now) || r.estimate.isReduced()
 	switch {
+	case r.leader != nil:
+		return 0
 	case isUncertain && now-r.estimate.candidate.measuredAt > doubtTimeout:
 		return 2
 	case isUncertain || r.isInDoubt(now+testPeriod):
@@ -121,18 +141,31 @@ func (r *resource) getTestLevel(now time.Duration) int {
 	return 0
 }
 
-// getMaxPadding returns the padding that gives a test of level the rate that it has on a full link.
-func (r *resource) getMaxPadding(level int) float64 {
+// getMaxTotalPadding returns the padding that gives a test of level the rate that it has on a full link.
+func (r *resource) getMaxTotalPadding(level int) float64 {
 	return max(r.getCapacity()*route.TargetUtilization*testBoosts[level]-r.load.getRate(), 0)
 }
 
-// getPadding returns the rate that the next test adds to the load.
-func (r *resource) getPadding(now time.Duration) float64 {
+// getTotalPadding returns the rate that the next test adds to the load.
+func (r *resource) getTotalPadding(now time.Duration) float64 {
 	level, loadBps := r.getTestLevel(now), r.load.getRate()
 	if r.estimate.isReduced() {
-		return r.getMaxPadding(level)
+		return r.getMaxTotalPadding(level)
 	}
-	return min(r.getTestedLoad(now, loadBps)*testBoosts[level]-loadBps, r.getMaxPadding(level))
+	return min(r.getTestedLoad(now, loadBps)*testBoosts[level]-loadBps, r.getMaxTotalPadding(level))
+}
+
+// getPadding returns this part's portion of getTotalPadding.
+func (r *resource) getPadding(now time.Duration) float64 {
+	if r.leader != nil {
+		return min(r.ownLoad.getRate()*(testBoosts[0]-1), r.getMaxPadding(1))
+	}
+	return max(r.getTotalPadding(now)-r.getForeignLoad()*(testBoosts[0]-1), 0)
+}
+
+// getMaxPadding returns what the normal padding of the other parts leaves of getMaxTotalPadding.
+func (r *resource) getMaxPadding(level int) float64 {
+	return max(r.getMaxTotalPadding(level)-r.getForeignLoad()*(testBoosts[0]-1), 0)
 }
 
 func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*busyUtilization }
@@ -140,13 +173,20 @@ func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*bus
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
 	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
+	if r.isInDoubt(now + testPeriod) { // After a cut of 2 to 3%, the padding of a higher level would exceed 85%.
+		const minUtilization, boundUtilization = 0.826, 0.845
+		utilization = min(utilization, max(boundUtilization*r.getRecentBound(now)/max(capacityBps, 1), minUtilization))
+	}
 	limitBps := capacityBps*utilization - policerMarginBps
+	if r.leader != nil {
+		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
+	}
 	if r.isInDoubt(now) {
 		limitBps = min(limitBps, max(r.getRecentBound(now)*(utilization-conclusiveMargin)-policerMarginBps, capacityBps*minDoubtUtilization))
 	}
 	// The padding of the last second is less than that of the next if the level has risen.
 	const dutyCycle = float64(testDuration) / float64(time.Second)
-	nextPaddingBps := (r.getPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
+	nextPaddingBps := (r.getTotalPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
 	return max(limitBps-max(r.padding.getMean(), nextPaddingBps), capacityBps/2)
 }
 
@@ -157,8 +197,12 @@ type loadMeter struct {
 }
 
 func (m *loadMeter) update(byteCount uint64, elapsed time.Duration) {
-	m.ratesBps = [...]float64{max(8*float64(int64(byteCount-m.byteCount))/elapsed.Seconds(), 0), m.ratesBps[0], m.ratesBps[1], m.ratesBps[2]}
+	m.addRate(max(8*float64(int64(byteCount-m.byteCount))/elapsed.Seconds(), 0))
 	m.byteCount = byteCount
+}
+
+func (m *loadMeter) addRate(rateBps float64) {
+	m.ratesBps = [...]float64{rateBps, m.ratesBps[0], m.ratesBps[1], m.ratesBps[2]}
 }
 
 func (m *loadMeter) getRate() float64 { return m.ratesBps[0] }

@@ -137,7 +137,7 @@ func (n *Node) configureLinks(remote *neighbor, endpoint *vasterlinev1.PopEndpoi
 
 func (n *Node) addLink(remote *neighbor, endpoint mesh.MemberEndpoint) *memberLink {
 	added := &memberLink{pop: remote, index: endpoint.Index}
-	added.peer, added.capacity = n.mesh.NewPeer(endpoint.PublicKey, mesh.RoleNeighbor, added), capacity.NewPeer(added)
+	added.peer, added.capacity = n.mesh.NewPeer(endpoint.PublicKey, mesh.RoleNeighbor, added), capacity.NewPeer(added, remote.id)
 	added.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
 		return n.capacity.AdmitsBulk(now, added.capacity, provider, true)
 	})

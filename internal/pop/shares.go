@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/qos"
@@ -66,6 +67,7 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 	for remote := range config.allNeighbors {
 		lease.Running |= remote.getReachedSiblings()
 	}
+	var resourceLoads []*controlv1.ResourceLoad
 	routeLoads := map[*aggregate][]*controlv1.RouteLoad{}
 	for sibling := range n.siblings.allLinks {
 		loads := sibling.loads.getLoads(n.mesh.Now())
@@ -73,6 +75,7 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 			continue
 		}
 		lease.Known.Add(sibling.index)
+		resourceLoads = append(resourceLoads, loads.GetResources()...)
 		for _, load := range loads.GetAggregates() {
 			if egress := config.findNeighbor(wire.PoPID(load.GetEgress())); egress != nil {
 				traffic := egress.getAggregate(wire.ClassID(load.GetClass()))
@@ -81,13 +84,29 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 		}
 	}
 	fraction := lease.GetFraction()
-	n.capacity.SetLeasedFraction(fraction)
+	n.capacity.SetSiblings(capacity.Siblings{
+		Self: n.self.Index, Exist: n.hasSiblings(), Loads: resourceLoads, WithheldFraction: 1 - fraction, ClockOffset: n.getTestClockOffset(),
+	})
 	n.self.leasedFraction.Store(math.Float64bits(fraction))
 	for egress := range config.allNeighbors {
 		for traffic := range egress.allAggregates {
 			traffic.SetSiblingLoads(routeLoads[traffic], 1-fraction)
 		}
 	}
+}
+
+// getTestClockOffset converts the node's clock into that of the first member that it reaches. The delay of
+// the LAN is negligible beside a load test.
+func (n *Node) getTestClockOffset() wire.Timestamp {
+	if first := n.siblings.findLink((n.siblings.members.GetView().Working | 1<<n.self.Index).First()); first != nil {
+		measurements, _ := first.peer.AppendMeasurements(nil)
+		for _, path := range measurements {
+			if path.IsHeard {
+				return -path.InboundRawDelay
+			}
+		}
+	}
+	return 0
 }
 
 // hasQuorum compares with the most PoPs that the node has reached, because some pairs may have no path.
@@ -111,7 +130,7 @@ func (n *neighbor) getReachedSiblings() wire.MemberSet {
 
 // sendLoads sends the node's loads to each other member: over the LAN, or else through a PoP that reaches it.
 func (n *Node) sendLoads(config *snapshot) {
-	loads := &controlv1.MemberLoads{}
+	loads := &controlv1.MemberLoads{Resources: n.capacity.ListLoads()}
 	for egress := range config.allNeighbors {
 		for traffic := range egress.allAggregates {
 			if routes := traffic.ListLoads(); len(routes) > 0 {

@@ -27,6 +27,8 @@ const (
 	FeedbackBackup
 	// FeedbackRestore returns the last FeedbackBackup to a PoP that has restarted.
 	FeedbackRestore
+	// FeedbackForeignLoad tells the receiver of a path that other members' links load it with PathKbps.
+	FeedbackForeignLoad
 )
 
 // LoadFeedback is the value of a RecordLoadFeedback. A rate that is unknown or does not apply is 0.

@@ -26,12 +26,13 @@ type capacityCut struct {
 	faults       []string
 }
 
-func newCapacityCut(seed int64) capacityCut {
+// newCapacityCut multiplies all capacities by scale.
+func newCapacityCut(seed int64, scale float64) capacityCut {
 	random := rand.New(rand.NewPCG(uint64(seed), 4))
-	cut := capacityCut{declaredMbps: 10 + 14*random.Float64()}
+	cut := capacityCut{declaredMbps: scale * (10 + 14*random.Float64())}
 	cut.options = backboneOptions{
 		seed: seed, popCount: 3 + random.IntN(5), pathMbps: 100, portMbps: cut.declaredMbps,
-		initialFaults: []string{"{action: set_paths, providers: [b, c, d], down: true}"},
+		initialFaults: []string{onlyProviderA},
 	}
 	selector, peerCount := "action: set_port, pop: iad", 1+random.IntN(cut.options.popCount-1)
 	switch seed % 3 {
@@ -64,7 +65,7 @@ func newCapacityCut(seed int64) capacityCut {
 			cut.faults = append(cut.faults, jitter)
 		}
 	case "slow":
-		capacityMbps = 1 + 2*random.Float64()
+		capacityMbps = scale * (1 + 2*random.Float64())
 	case "batching":
 		cut.options.host = batchingHost
 	}
@@ -76,27 +77,29 @@ func newCapacityCut(seed int64) capacityCut {
 func TestRandomCapacityCuts(t *testing.T) {
 	t.Parallel()
 	for offset := range *cutCount {
-		cut := newCapacityCut(*firstCutSeed + offset)
-		t.Run(cut.name, func(t *testing.T) {
-			t.Parallel()
-			runBackbone(t, cut.options, func(b *backbone) {
-				for _, pair := range cut.pairs {
-					b.startFlows(backup, 1+int(1.6*cut.declaredMbps)/len(cut.pairs), pair[0], pair[1])
-				}
-				time.Sleep(3*time.Second + time.Duration(b.random.Int64N(int64(time.Second))))
-				for _, fault := range cut.faults {
-					b.network.applyFault(fault)
-				}
-				time.Sleep(stableTime)
-				percents, meanPercent := make([]float64, 10), 0.0
-				for second := range percents {
-					percents[second] = 100 * b.network.measureUtilizations()[cut.bottleneck]
-					meanPercent += percents[second] / float64(len(percents))
-					assert.LessOrEqual(b.t, percents[second], 85.0, "utilization in stable second %d", second)
-				}
-				b.t.Logf("%s: utilization in percent: %.1f", cut.name, percents)
-				assert.GreaterOrEqual(b.t, meanPercent, 65.0, "mean utilization")
-			})
-		})
+		cut := newCapacityCut(*firstCutSeed+offset, 1)
+		t.Run(cut.name, cut.runTest)
 	}
+}
+
+func (cut capacityCut) runTest(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, cut.options, func(b *backbone) {
+		for _, pair := range cut.pairs {
+			b.startFlowsOfAllSites(backup, 1+int(1.6*cut.declaredMbps)/len(cut.pairs), pair[0], pair[1])
+		}
+		time.Sleep(3*time.Second + time.Duration(b.random.Int64N(int64(time.Second))))
+		for _, fault := range cut.faults {
+			b.network.applyFault(fault)
+		}
+		time.Sleep(stableTime)
+		percents, meanPercent := make([]float64, 10), 0.0
+		for second := range percents {
+			percents[second] = 100 * b.network.measureUtilizations()[cut.bottleneck]
+			meanPercent += percents[second] / float64(len(percents))
+			assert.LessOrEqual(b.t, percents[second], 85.0, "utilization in stable second %d", second)
+		}
+		b.t.Logf("%s: utilization in percent: %.1f", cut.name, percents)
+		assert.GreaterOrEqual(b.t, meanPercent, 65.0, "mean utilization")
+	})
 }

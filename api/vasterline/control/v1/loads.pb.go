@@ -25,6 +25,7 @@ const (
 type MemberLoads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Aggregates    []*AggregateLoad       `protobuf:"bytes,1,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
+	Resources     []*ResourceLoad        `protobuf:"bytes,2,rep,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,6 +63,13 @@ func (*MemberLoads) Descriptor() ([]byte, []int) {
 func (x *MemberLoads) GetAggregates() []*AggregateLoad {
 	if x != nil {
 		return x.Aggregates
+	}
+	return nil
+}
+
+func (x *MemberLoads) GetResources() []*ResourceLoad {
+	if x != nil {
+		return x.Resources
 	}
 	return nil
 }
@@ -197,15 +205,154 @@ func (x *RouteLoad) GetFlowCount() uint32 {
 	return 0
 }
 
+// ResourceLoad is the member's part of a path, or of one direction of a port.
+type ResourceLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The PoP that the path leads to, or 0 for the port.
+	Peer       uint32  `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Provider   uint32  `protobuf:"varint,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	IsInbound  bool    `protobuf:"varint,3,opt,name=is_inbound,json=isInbound,proto3" json:"is_inbound,omitempty"`
+	LoadBps    float32 `protobuf:"fixed32,4,opt,name=load_bps,json=loadBps,proto3" json:"load_bps,omitempty"`
+	PaddingBps float32 `protobuf:"fixed32,5,opt,name=padding_bps,json=paddingBps,proto3" json:"padding_bps,omitempty"`
+	Member     uint32  `protobuf:"varint,6,opt,name=member,proto3" json:"member,omitempty"`
+	// The candidate with the lowest index measures. The remaining fields describe the whole resource.
+	IsCandidate bool `protobuf:"varint,7,opt,name=is_candidate,json=isCandidate,proto3" json:"is_candidate,omitempty"`
+	// 0 if the capacity is as declared.
+	MeasuredCapacityBps float32 `protobuf:"fixed32,8,opt,name=measured_capacity_bps,json=measuredCapacityBps,proto3" json:"measured_capacity_bps,omitempty"`
+	LimitBps            float32 `protobuf:"fixed32,9,opt,name=limit_bps,json=limitBps,proto3" json:"limit_bps,omitempty"`
+	IsInDoubt           bool    `protobuf:"varint,10,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
+	// The highest rate of a queue since the capacity fell.
+	MaxQueueBps float32 `protobuf:"fixed32,11,opt,name=max_queue_bps,json=maxQueueBps,proto3" json:"max_queue_bps,omitempty"`
+	// All members adopt the estimate with the highest version.
+	EstimateVersion uint32 `protobuf:"varint,12,opt,name=estimate_version,json=estimateVersion,proto3" json:"estimate_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ResourceLoad) Reset() {
+	*x = ResourceLoad{}
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResourceLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResourceLoad) ProtoMessage() {}
+
+func (x *ResourceLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResourceLoad.ProtoReflect.Descriptor instead.
+func (*ResourceLoad) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResourceLoad) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetIsInbound() bool {
+	if x != nil {
+		return x.IsInbound
+	}
+	return false
+}
+
+func (x *ResourceLoad) GetLoadBps() float32 {
+	if x != nil {
+		return x.LoadBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetPaddingBps() float32 {
+	if x != nil {
+		return x.PaddingBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetIsCandidate() bool {
+	if x != nil {
+		return x.IsCandidate
+	}
+	return false
+}
+
+func (x *ResourceLoad) GetMeasuredCapacityBps() float32 {
+	if x != nil {
+		return x.MeasuredCapacityBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetLimitBps() float32 {
+	if x != nil {
+		return x.LimitBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetIsInDoubt() bool {
+	if x != nil {
+		return x.IsInDoubt
+	}
+	return false
+}
+
+func (x *ResourceLoad) GetMaxQueueBps() float32 {
+	if x != nil {
+		return x.MaxQueueBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetEstimateVersion() uint32 {
+	if x != nil {
+		return x.EstimateVersion
+	}
+	return 0
+}
+
 var File_vasterline_control_v1_loads_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"!vasterline/control/v1/loads.proto\x12\x15vasterline.control.v1\"S\n" +
+	"!vasterline/control/v1/loads.proto\x12\x15vasterline.control.v1\"\x96\x01\n" +
 	"\vMemberLoads\x12D\n" +
 	"\n" +
 	"aggregates\x18\x01 \x03(\v2$.vasterline.control.v1.AggregateLoadR\n" +
-	"aggregates\"w\n" +
+	"aggregates\x12A\n" +
+	"\tresources\x18\x02 \x03(\v2#.vasterline.control.v1.ResourceLoadR\tresources\"w\n" +
 	"\rAggregateLoad\x12\x16\n" +
 	"\x06egress\x18\x01 \x01(\rR\x06egress\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x128\n" +
@@ -216,7 +363,23 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\voffered_bps\x18\x03 \x01(\x02R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCountB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"flow_count\x18\x04 \x01(\rR\tflowCount\"\x94\x03\n" +
+	"\fResourceLoad\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x1d\n" +
+	"\n" +
+	"is_inbound\x18\x03 \x01(\bR\tisInbound\x12\x19\n" +
+	"\bload_bps\x18\x04 \x01(\x02R\aloadBps\x12\x1f\n" +
+	"\vpadding_bps\x18\x05 \x01(\x02R\n" +
+	"paddingBps\x12\x16\n" +
+	"\x06member\x18\x06 \x01(\rR\x06member\x12!\n" +
+	"\fis_candidate\x18\a \x01(\bR\visCandidate\x122\n" +
+	"\x15measured_capacity_bps\x18\b \x01(\x02R\x13measuredCapacityBps\x12\x1b\n" +
+	"\tlimit_bps\x18\t \x01(\x02R\blimitBps\x12\x1e\n" +
+	"\vis_in_doubt\x18\n" +
+	" \x01(\bR\tisInDoubt\x12\"\n" +
+	"\rmax_queue_bps\x18\v \x01(\x02R\vmaxQueueBps\x12)\n" +
+	"\x10estimate_version\x18\f \x01(\rR\x0festimateVersionB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_loads_proto_rawDescOnce sync.Once
@@ -230,20 +393,22 @@ func file_vasterline_control_v1_loads_proto_rawDescGZIP() []byte {
 	return file_vasterline_control_v1_loads_proto_rawDescData
 }
 
-var file_vasterline_control_v1_loads_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_vasterline_control_v1_loads_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_vasterline_control_v1_loads_proto_goTypes = []any{
 	(*MemberLoads)(nil),   // 0: vasterline.control.v1.MemberLoads
 	(*AggregateLoad)(nil), // 1: vasterline.control.v1.AggregateLoad
 	(*RouteLoad)(nil),     // 2: vasterline.control.v1.RouteLoad
+	(*ResourceLoad)(nil),  // 3: vasterline.control.v1.ResourceLoad
 }
 var file_vasterline_control_v1_loads_proto_depIdxs = []int32{
 	1, // 0: vasterline.control.v1.MemberLoads.aggregates:type_name -> vasterline.control.v1.AggregateLoad
-	2, // 1: vasterline.control.v1.AggregateLoad.routes:type_name -> vasterline.control.v1.RouteLoad
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: vasterline.control.v1.MemberLoads.resources:type_name -> vasterline.control.v1.ResourceLoad
+	2, // 2: vasterline.control.v1.AggregateLoad.routes:type_name -> vasterline.control.v1.RouteLoad
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_loads_proto_init() }
@@ -257,7 +422,7 @@ func file_vasterline_control_v1_loads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_loads_proto_rawDesc), len(file_vasterline_control_v1_loads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

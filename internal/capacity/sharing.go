@@ -1,0 +1,230 @@
+package capacity
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// A port is shared by the members of its PoP, and a path by the links between the members of two
+// PoPs. Each has its own resource value, which is one part of the whole.
+//
+// All parts pad at the same time, as in a normal test. One part with much of the load is the leader. It
+// adds the padding of higher levels, measures the whole link, and sets the limit for the others.
+// journal/shared-capacity.md has the alternatives.
+
+const (
+	// A part with less than idleBps carries only probes.
+	idleBps = 50e3
+)
+
+// part is the state of a resource that depends on the other parts. The zero value is the only part.
+type part struct {
+	ownLoad, ownPadding loadMeter
+	// alignedLoad is ownLoad at the time of the other members' loads. A share of loads of different
+	// ages would oscillate.
+	alignedLoad loadMeter
+	// foreignShare is the fraction of the load that the other parts have.
+	foreignShare float64
+	// isShared is set if there may be other parts, even if they have no load yet.
+	isShared bool
+	// overflowAt is when the overflows up to lastOverflowAt began.
+	overflowAt, lastOverflowAt time.Duration
+	// isCandidate is set if the part has enough of the load to measure.
+	isCandidate bool
+	// leader is nil for the part that measures.
+	leader *controlv1.ResourceLoad
+	// withheldFraction of the declared capacity is leased to members whose loads are unknown.
+	withheldFraction float64
+}
+
+type resourceKey struct {
+	peer, provider uint32
+	isInbound      bool
+}
+
+// Siblings is what a member knows of the other members of its PoP.
+type Siblings struct {
+	// Self is the index of this member.
+	Self wire.MemberIndex
+	// Exist is false for the only member of a PoP.
+	Exist bool
+	// Loads holds the results of their ListLoads.
+	Loads []*controlv1.ResourceLoad
+	// WithheldFraction of every port and path is left to the members that Loads does not cover.
+	WithheldFraction float64
+	// ClockOffset converts the node's clock into the one that times the load tests of all members.
+	ClockOffset wire.Timestamp
+}
+
+// SetSiblings takes effect within updateInterval.
+func (n *Node) SetSiblings(siblings Siblings) {
+	loads := map[resourceKey][]*controlv1.ResourceLoad{}
+	for _, load := range siblings.Loads {
+		key := resourceKey{load.GetPeer(), load.GetProvider(), load.GetIsInbound()}
+		loads[key] = append(loads[key], load)
+	}
+	n.clockOffset.Store(uint32(siblings.ClockOffset))
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hasSiblings = siblings.Exist
+	n.member, n.siblingLoads, n.withheldFraction = uint32(siblings.Self), loads, siblings.WithheldFraction
+}
+
+// ListLoads describes the ports and paths that this member loads or has measured. The result is immutable.
+func (n *Node) ListLoads() []*controlv1.ResourceLoad {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.ownLoads
+}
+
+func (p *part) getShare() float64 { return 1 - p.foreignShare }
+
+// getPriority favors the part that measures, so that equal loads do not take turns.
+func (p *part) getPriority() float64 {
+	if p.leader == nil {
+		return 2*p.ownLoad.getMean() + idleBps
+	}
+	return p.ownLoad.getMean()
+}
+
+// measureOwnLoad takes cumulative byte counts.
+func (p *part) measureOwnLoad(elapsed time.Duration, loadBytes, paddedBytes uint64) {
+	p.ownLoad.update(loadBytes, elapsed)
+	p.ownPadding.update(paddedBytes, elapsed)
+}
+
+// combineParts follows measureOwnLoad of the node's parts of one resource. It gives each the load of the
+// whole, its share and its leader.
+func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions, parts ...*resource) {
+	siblings := n.siblingLoads[key]
+	age := min(len(siblings), 1)
+	var ownBps, ownPaddingBps, loadBps, paddingBps float64
+	for _, r := range parts {
+		r.alignedLoad.addRate(r.ownLoad.ratesBps[age])
+		ownBps, ownPaddingBps = ownBps+r.ownLoad.getRate(), ownPaddingBps+r.ownPadding.getRate()
+		loadBps += r.alignedLoad.getRate()
+	}
+	first := slices.MaxFunc(parts, func(left, right *resource) int { return cmp.Compare(left.getPriority(), right.getPriority()) })
+	for _, sibling := range siblings {
+		loadBps, paddingBps = loadBps+float64(sibling.GetLoadBps()), paddingBps+float64(sibling.GetPaddingBps())
+	}
+	leader := first.electLeader(n.member, ownBps, siblings)
+	for _, r := range parts {
+		r.withheldFraction, r.isShared = n.withheldFraction, n.hasSiblings || len(parts) > 1
+		r.addRates(now, loadBps, paddingBps+ownPaddingBps)
+		if r.updateShare(r == first && leader == nil); r.hasSurged() {
+			r.lastOverflowAt = 0
+		}
+	}
+	first.setLeader(now, leader)
+	for _, r := range parts {
+		if r.estimate.version > first.estimate.version {
+			first.estimate = r.estimate
+		}
+	}
+	for _, sibling := range siblings {
+		first.mergeEstimate(now, sibling, output)
+	}
+	own := first.describeState(now, key)
+	own.Member, own.LoadBps, own.PaddingBps = n.member, float32(ownBps), float32(ownPaddingBps)
+	for _, r := range parts {
+		if r != first {
+			r.setLeader(now, own)
+			r.mergeEstimate(now, own, output)
+			r.isCandidate, r.overflowAt, r.lastOverflowAt = first.isCandidate, first.overflowAt, first.lastOverflowAt
+		}
+	}
+	if ownBps > idleBps || first.estimate.isReduced() {
+		n.ownLoads = append(n.ownLoads, own)
+	}
+}
+
+// electLeader returns the candidate with the lowest index, or nil if that is member. A member becomes
+// a candidate at half of the highest load, and stays one down to a quarter.
+func (p *part) electLeader(member uint32, ownBps float64, siblings []*controlv1.ResourceLoad) (leader *controlv1.ResourceLoad) {
+	minBps := 0.0
+	for _, sibling := range siblings {
+		minBps = max(minBps, float64(sibling.GetLoadBps())/2-idleBps)
+		if sibling.GetIsCandidate() && (leader == nil || sibling.GetMember() < leader.GetMember()) {
+			leader = sibling
+		}
+	}
+	if p.isCandidate = ownBps >= minBps || p.isCandidate && ownBps >= minBps/2; p.isCandidate && member < leader.GetMember() {
+		return nil
+	}
+	return leader
+}
+
+// updateShare leaves the tests of an idle resource to the part that measures.
+func (r *resource) updateShare(isMeasuring bool) {
+	switch {
+	case r.load.getMean() > 2*idleBps:
+		r.foreignShare = max(1-r.alignedLoad.getMean()/r.load.getMean(), 0)
+	case isMeasuring:
+		r.foreignShare = 0
+	default:
+		r.foreignShare = 1
+	}
+}
+
+func (r *resource) describeState(now time.Duration, key resourceKey) *controlv1.ResourceLoad {
+	return &controlv1.ResourceLoad{
+		Peer: key.peer, Provider: key.provider, IsInbound: key.isInbound, IsCandidate: r.isCandidate,
+		MeasuredCapacityBps: float32(r.estimate.measuredBps), LimitBps: float32(r.getLimit(now)),
+		EstimateVersion: r.estimate.version, MaxQueueBps: float32(r.estimate.maxQueueBps), IsInDoubt: r.isInDoubt(now),
+	}
+}
+
+// setLeader takes nil for the leader itself.
+func (r *resource) setLeader(now time.Duration, leader *controlv1.ResourceLoad) {
+	if r.leader = leader; leader != nil && !leader.GetIsInDoubt() {
+		r.conclusiveAt = now
+	}
+}
+
+// mergeEstimate keeps the newer estimate, because a cut often changes the leader too. The lower one wins a tie.
+func (r *resource) mergeEstimate(now time.Duration, other *controlv1.ResourceLoad, output *actions) {
+	e, measuredBps := &r.estimate, float64(other.GetMeasuredCapacityBps())
+	isLower := measuredBps > 0 && measuredBps < e.getCapacity()*(1-tolerance)
+	if version := other.GetEstimateVersion(); version > e.version || version == e.version && isLower {
+		e.version, e.measuredBps, e.maxQueueBps, e.measuredAt = version, measuredBps, float64(other.GetMaxQueueBps()), now
+		output.hasChanged = true
+	}
+}
+
+func (r *resource) getForeignLoad() float64 { return r.load.getSustained() * r.foreignShare }
+
+// hasSurged reports whether the parts have just filled the declared capacity, before they knew of each
+// other's loads. That explains any queue.
+func (r *resource) hasSurged() bool {
+	return r.isShared && r.load.getPeak() > r.estimate.declaredBps*fullUtilization
+}
+
+// correctSharedQueue returns the result that the leader takes from a queue on a shared link, if any.
+func (r *resource) correctSharedQueue(queue measurement, isOverflow bool) (result measurement, ok bool) {
+	const maxRise, minDecrease = 1.1, 0.9
+	// In a surge, the loads of the other parts are late, and the rate would be too low.
+	isSteady := r.load.getPeak() < r.load.ratesBps[len(r.load.ratesBps)-1]*maxRise+4*policerMarginBps
+	if !isOverflow {
+		return queue, isSteady
+	}
+	if queue.measuredAt-r.lastOverflowAt > 2*minConfirmationAge {
+		r.overflowAt = queue.measuredAt
+	}
+	r.lastOverflowAt = queue.measuredAt
+	queue.rateBps = min(queue.rateBps, r.getCapacity()*minDecrease) // The other parts may lose more than this one.
+	// An overflow counts once the loads would show a surge, and the reaction to the last estimate.
+	return queue, queue.measuredAt-max(r.overflowAt, r.estimate.measuredAt) > minConfirmationAge
+}
+
+// getOwnLimit returns this part's share of getLimit. Spare capacity beyond the noise of the loads is
+// open to every part.
+func (r *resource) getOwnLimit(now time.Duration) float64 {
+	const minShare, shareError, noiseFraction = 0.005, 0.01, 0.05
+	limitBps := r.getLimit(now)
+	return min(limitBps*max(r.getShare()*(1-shareError*r.foreignShare), minShare)+max(limitBps*(1-noiseFraction)-r.load.getPeak(), 0), limitBps)
+}
