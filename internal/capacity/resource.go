@@ -173,10 +173,6 @@ func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*bus
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
 	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
-	if r.isInDoubt(now + testPeriod) { // After a cut of 2 to 3%, the padding of a higher level would exceed 85%.
-		const minUtilization, boundUtilization = 0.826, 0.845
-		utilization = min(utilization, max(boundUtilization*r.getRecentBound(now)/max(capacityBps, 1), minUtilization))
-	}
 	limitBps := capacityBps*utilization - policerMarginBps
 	if r.leader != nil {
 		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
