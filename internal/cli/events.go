@@ -12,10 +12,11 @@ import (
 )
 
 func newEventsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "events", Short: "List the failures and reroutes that the leader has seen", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "events", Short: "List the failures and reroutes of the last 8 days", Args: cobra.NoArgs}
 	request := &vasterlinev1.ListEventsRequest{}
 	command.Flags().StringVar(&request.Pop, "pop", "", "list only events that involve this PoP")
-	command.Flags().Uint32Var(&request.Limit, "limit", 100, "number of newest events to list; 0 lists all")
+	command.Flags().Uint32Var(&request.Limit, "limit", 100, "number of newest events to list; 0 lists 4096, which is the maximum")
+	addPeriodFlags(command, &request.Since, &request.Until)
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
 		response, err := client.Call(ctx, call.Network.ListEvents, request)
 		if err != nil {

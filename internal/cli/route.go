@@ -74,7 +74,7 @@ func (t routeTable) addRoutes(class, role, plannedRate, limit string, routes ...
 			hops = append(hops, "-"+hop.Provider+"->", hop.To)
 		}
 		delay := ""
-		if route.State != vasterlinev1.LinkState_LINK_STATE_DOWN {
+		if route.State != vasterlinev1.LinkState_LINK_STATE_DOWN && route.State != vasterlinev1.LinkState_LINK_STATE_UNKNOWN {
 			delay = fmt.Sprintf("%.1f", route.DelayMs)
 		}
 		state := strings.ToLower(strings.TrimPrefix(route.State.String(), "LINK_STATE_"))

@@ -48,7 +48,7 @@ func (c *apiCall) printStatus(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(map[string]protoJSON{"cluster": {cluster}, "network": {network}},
-		formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network)+formatMembers(network))
+		formatHealth(network)+formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network)+formatMembers(network))
 }
 
 // describeUnreadyNodes sets a zero target to the current revision.
@@ -98,7 +98,7 @@ func formatNetworkStatus(status *vasterlinev1.GetNetworkStatusResponse) string {
 		var ports []string
 		utilization := 0.0
 		for _, port := range pop.Ports {
-			ports = append(ports, port.Provider+map[bool]string{false: "(down)"}[port.Up]+formatDrainSuffix(port.Drain))
+			ports = append(ports, port.Provider+map[bool]string{false: "(down)"}[port.Up || pop.State == vasterlinev1.PopStatus_UNKNOWN]+formatDrainSuffix(port.Drain))
 			for _, direction := range []*vasterlinev1.Utilization{port.Outbound, port.Inbound} {
 				if direction.GetCapacityMbps() > 0 {
 					utilization = max(utilization, direction.RateMbps/direction.CapacityMbps)
@@ -108,9 +108,13 @@ func formatNetworkStatus(status *vasterlinev1.GetNetworkStatusResponse) string {
 		table.addRow(pop.Name, strings.ToLower(pop.State.String())+formatDrainSuffix(pop.Drain), pop.Epoch, pop.Revision,
 			pop.ConnectedSiteCount, pop.CustomerPacketsPerSecond, fmt.Sprintf("%.0f%%", 100*utilization), ports)
 	}
-	return fmt.Sprintf("Epoch:     %s\nPoPs:      %d of %d report, %d have the current routes, %d the current revision\nPaths:     %d of %d up, %d degraded\n\n%s",
+	unknownPaths := ""
+	if status.UnknownPathCount > 0 {
+		unknownPaths = fmt.Sprintf(", %d unknown", status.UnknownPathCount)
+	}
+	return fmt.Sprintf("Epoch:     %s\nPoPs:      %d of %d report, %d have the current routes, %d the current revision\nPaths:     %d of %d up, %d degraded%s\n\n%s",
 		formatCell(status.Epoch), status.ReportingPopCount, status.PopCount, status.CurrentEpochPopCount, status.CurrentRevisionPopCount,
-		status.UpPathCount, status.PathCount, status.DegradedPathCount, table)
+		status.UpPathCount, status.PathCount, status.DegradedPathCount, unknownPaths, table)
 }
 
 func formatDrainSuffix(drain *vasterlinev1.DrainProgress) string {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vasterline.dev/vasterline/api/vasterline/history/v1/historyv1connect"
 	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
 	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/network"
@@ -26,8 +27,7 @@ const (
 
 // serveAPI serves the API and the dashboard over TLS, and the requests that other replicas forward to the leader.
 func (r *Replica) serveAPI(ctx context.Context) error {
-	tracer := network.Tracer{GetState: r.machine.State, RequestTrace: r.publisher.RequestTrace}
-	_, networkHandler := vasterlinev1connect.NewNetworkServiceHandler(network.NewService(r.planner, tracer), apiserver.WithEncodings())
+	networkHandler := r.newInternalHandler()
 	publicHandler := apiserver.NewHandler(apiserver.Options{
 		Store:          r.store,
 		Machine:        r.machine,
@@ -50,6 +50,21 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 	}
 	group.Go(func() error { return r.serveHTTP(ctx, r.endpoint.Listen(transport.ProtocolAPI), networkHandler) })
 	return group.Wait()
+}
+
+// newInternalHandler serves other replicas, and the requests that this one has authorized.
+func (r *Replica) newInternalHandler() http.Handler {
+	mux := http.NewServeMux()
+	prefix, handler := vasterlinev1connect.NewNetworkServiceHandler(network.NewService(r.getNetworkSources()), apiserver.WithEncodings())
+	mux.Handle(prefix, handler)
+	network.AddTenantRoutes(mux, handler)
+	mux.Handle(historyv1connect.NewHistoryServiceHandler(r.history))
+	return mux
+}
+
+func (r *Replica) getNetworkSources() network.Sources {
+	tracer := network.Tracer{GetState: r.machine.State, RequestTrace: r.publisher.RequestTrace}
+	return network.Sources{Tracer: tracer, Planner: r.planner, Monitor: &r.Monitor, History: r.history}
 }
 
 // serveHTTP requires a listener whose connections are encrypted.

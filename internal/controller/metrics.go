@@ -8,7 +8,6 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/network"
-	"vasterline.dev/vasterline/internal/controller/planner"
 )
 
 var (
@@ -20,7 +19,7 @@ var (
 
 // networkCollector exports aggregates of NetworkService while the replica leads. A series for each
 // port or path would grow with the square of the PoP count.
-type networkCollector struct{ planner *planner.Planner }
+type networkCollector struct{ sources network.Sources }
 
 func (networkCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- utilizationMetric
@@ -28,7 +27,7 @@ func (networkCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c networkCollector) Collect(metrics chan<- prometheus.Metric) {
-	service := network.NewService(c.planner, network.Tracer{})
+	service := network.NewService(c.sources)
 	statusResponse, statusErr := service.GetNetworkStatus(context.Background(), connect.NewRequest(&vasterlinev1.GetNetworkStatusRequest{}))
 	paths, pathsErr := service.ListPaths(context.Background(), connect.NewRequest(&vasterlinev1.ListPathsRequest{}))
 	if statusErr != nil || pathsErr != nil {

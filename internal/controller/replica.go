@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/controller/history"
+	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/controller/publisher"
 	"vasterline.dev/vasterline/internal/controller/store"
@@ -39,6 +42,10 @@ type Options struct {
 
 // Replica is one controller process.
 type Replica struct {
+	// Monitor has the metrics of each site.
+	Monitor monitor.Monitor
+
+	history      *history.Store
 	options      Options
 	machine      *config.Machine
 	store        *store.Store
@@ -53,8 +60,9 @@ func New(options Options) (*Replica, error) {
 	r := &Replica{
 		options: options,
 		machine: config.NewMachine(),
-		planner: planner.New(planner.Options{Logger: options.Logger, EpochLog: options.Config.EpochLog}),
+		history: history.New(filepath.Join(options.Config.DataDirectory, "history"), history.DefaultMaxBytes, options.Logger),
 	}
+	r.planner = planner.New(planner.Options{Logger: options.Logger, EpochLog: options.Config.EpochLog, HandleEvent: r.history.AddEvent})
 	err := r.renewCertificate()
 	if err != nil {
 		return nil, err
@@ -79,10 +87,10 @@ func New(options Options) (*Replica, error) {
 			return r.machine.State().FindMemberByNodeID(nodeID)
 		},
 		Cluster: r.store,
-		Planner: r.planner,
+		Planner: reportSplitter{r.planner, &r.Monitor},
 		Logger:  options.Logger,
 	})
-	options.Registerer.MustRegister(r.store, r.planner, r.publisher, r.endpoint, networkCollector{r.planner})
+	options.Registerer.MustRegister(r.store, r.planner, r.publisher, r.endpoint, networkCollector{r.getNetworkSources()})
 	return r, nil
 }
 
@@ -111,6 +119,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	group.Go(func() error { return r.store.Run(ctx) })
 	group.Go(func() error { return r.publisher.Serve(ctx, r.endpoint.Listen(transport.ProtocolPoP)) })
 	group.Go(func() error { return r.serveAPI(ctx) })
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { r.history.Run(ctx) })
+	goroutines.Go(func() { r.replicateHistory(ctx) })
 	r.maintainRegistration(ctx)
 	return group.Wait()
 }
@@ -123,6 +135,7 @@ func (r *Replica) runLeader(ctx context.Context, leadership store.Leadership) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { r.maintainInventory(ctx) })
+	goroutines.Go(func() { r.trackIncidents(ctx) })
 	if r.finishRestore(ctx) == nil {
 		r.runPlanner(ctx, leadership)
 	}

@@ -35,7 +35,16 @@ type process struct {
 	config   nodeconfig.Common
 	logger   *slog.Logger
 	registry *prometheus.Registry
+	// siteRegistry has the series that name a site, so that they can be scraped less often or not at all.
+	siteRegistry *prometheus.Registry
 }
+
+// siteCollector is an unchecked collector: its series depend on the configuration.
+type siteCollector func(chan<- prometheus.Metric)
+
+func (siteCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (collect siteCollector) Collect(metrics chan<- prometheus.Metric) { collect(metrics) }
 
 // lockIdentity returns a lock that lasts until its Close. Two processes with one identity would replace each other's sessions.
 func lockIdentity(config nodeconfig.Common) (io.Closer, error) {
@@ -60,7 +69,7 @@ func runProcess(config nodeconfig.Common, logOutput io.Writer, start func(*proce
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	p := &process{config: config, logger: newLogger(config, logOutput), registry: prometheus.NewRegistry()}
+	p := &process{config: config, logger: newLogger(config, logOutput), registry: prometheus.NewRegistry(), siteRegistry: prometheus.NewRegistry()}
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return start(p)
 }
@@ -80,7 +89,7 @@ func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Con
 		if err != nil {
 			return fmt.Errorf("metrics_listen: %w", err)
 		}
-		server := &http.Server{Handler: newMonitoringHandler(p.registry, n.IsReady), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout}
+		server := &http.Server{Handler: newMonitoringHandler(p.registry, p.siteRegistry, n.IsReady), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout}
 		defer server.Close()
 		go func() {
 			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -104,7 +113,7 @@ func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Con
 	return nil
 }
 
-func newMonitoringHandler(registry *prometheus.Registry, isReady func() bool) http.Handler {
+func newMonitoringHandler(registry, siteRegistry *prometheus.Registry, isReady func() bool) http.Handler {
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "vasterline_ready", Help: "1 while /readyz succeeds."}, func() float64 {
 		if isReady() {
 			return 1
@@ -113,6 +122,7 @@ func newMonitoringHandler(registry *prometheus.Registry, isReady func() bool) ht
 	}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics/sites", promhttp.HandlerFor(siteRegistry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if isReady() {

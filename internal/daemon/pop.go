@@ -115,6 +115,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 			DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory,
 		})
 		p.registry.MustRegister(endpoint, forwarder, controlAgent, forwarder.SpreadConfig(controlAgent, credentials.Verifier()))
+		p.siteRegistry.MustRegister(siteCollector(forwarder.CollectSiteMetrics))
 		return p.runNode(ctx, forwarder, controlAgent.Run)
 	})
 }

@@ -1,14 +1,14 @@
 // The fields of api/vasterline/v1 that the dashboard reads. JSON omits default values and writes 64-bit integers as strings.
 
-type LinkState = "LINK_STATE_DEGRADED" | "LINK_STATE_UP";
+type LinkState = "LINK_STATE_DEGRADED" | "LINK_STATE_UP" | "LINK_STATE_UNKNOWN";
 type Utilization = { rate_mbps?: number; capacity_mbps?: number };
-type DrainProgress = { safe_to_stop?: boolean };
+type DrainProgress = { safe_to_stop?: boolean; stranded_sites?: string[] };
 type PortStatus = { provider: string; up?: boolean; outbound: Utilization; inbound: Utilization; drain?: DrainProgress };
 type PopStatus = {
   name: string;
   latitude?: number;
   longitude?: number;
-  state?: "HEADLESS" | "ISOLATED" | "UP";
+  state?: "HEADLESS" | "ISOLATED" | "UP" | "UNKNOWN";
   epoch?: string;
   revision?: string;
   connected_site_count?: number;
@@ -16,6 +16,15 @@ type PopStatus = {
   has_current_epoch?: boolean;
   has_current_revision?: boolean;
   ports?: PortStatus[];
+  drain?: DrainProgress;
+  members?: MemberStatus[];
+  capacity_warning?: string;
+};
+type MemberStatus = {
+  index?: number;
+  state?: string;
+  is_designated?: boolean;
+  customer_packets_per_second?: string;
   drain?: DrainProgress;
 };
 type NetworkStatus = {
@@ -27,12 +36,16 @@ type NetworkStatus = {
   path_count?: number;
   up_path_count?: number;
   degraded_path_count?: number;
+  unknown_path_count?: number;
   pops?: PopStatus[];
+  health?: { state?: string; causes?: string[] };
+  site_counts?: { up?: number; degraded?: number; down?: number; unknown?: number; not_joined?: number };
+  fullest_path?: { from: string; to: string; provider: string; utilization: Utilization };
 };
 type ClusterStatus = {
   replica: string;
   leader?: string;
-  replicas: { name: string; reachable?: boolean; recovering?: boolean }[];
+  replicas: { name: string; api_address: string; reachable?: boolean; recovering?: boolean }[];
 };
 type PathMatrix = { provider: string; states?: number[]; delays_us?: number[]; utilizations?: Record<string, Utilization> };
 type Paths = { pops?: string[]; matrices?: PathMatrix[] };
@@ -47,7 +60,45 @@ type ClassRoutes = {
 };
 type Explanation = { epoch: string; selected: ClassRoutes; direct?: RouteDetail[]; reasons?: string[] };
 type NetworkEvent = { id: string; time: string; kind: string; message: string };
-type Site = { name: string; id: number; identity?: object; tenant: string; prefixes?: string[]; pops?: string[] };
+type Site = { name: string; prefixes?: string[]; pops?: string[] };
+type UplinkStatus = {
+  edge?: number;
+  index?: number;
+  state: string;
+  loss_ratio?: number;
+  round_trip_ms?: number;
+  jitter_ms?: number;
+};
+type ClassStatus = {
+  class: string;
+  sent_mbps?: number;
+  received_mbps?: number;
+  loss_ratio?: number;
+  delay_ms?: number;
+  jitter_ms?: number;
+};
+type SiteStatus = {
+  name: string;
+  tenant: string;
+  state: string;
+  cause?: string;
+  live_pop?: string;
+  connected_pops?: string[];
+  uplinks?: UplinkStatus[];
+  classes?: ClassStatus[];
+};
+type Period = { start_time: string; end_time?: string };
+type RouteChange = { class: string; before: string; after?: string };
+type SiteImpact = Period & {
+  site: string;
+  tenant: string;
+  cause: string;
+  unreachable_seconds?: number;
+  pop?: string;
+  moved_to_pop?: string;
+  route?: RouteChange;
+};
+type Incident = Period & { cause: string; site_count?: number; sites?: SiteImpact[] };
 type ConfigObject = { site?: Site; class?: { name: string }; provider?: { name: string } };
 type ConfigUpdate = { generation?: number; revision?: string; full?: boolean; deleted?: ConfigObject[]; put?: ConfigObject[] };
 
@@ -57,4 +108,6 @@ type ResponseByMethod = {
   "NetworkService/ListPaths": Paths;
   "NetworkService/ExplainRoute": Explanation;
   "NetworkService/ListEvents": { events?: NetworkEvent[] };
+  "NetworkService/ListSiteStatuses": { sites?: SiteStatus[]; match_count?: number };
+  "NetworkService/ListIncidents": { incidents?: Incident[]; has_more?: boolean };
 };

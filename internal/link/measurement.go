@@ -22,6 +22,11 @@ type Measurement struct {
 	// RoundTrip is the base delay plus the delay of the fastest inbound path.
 	RoundTrip time.Duration
 	LossRate  float64
+	Jitter    time.Duration
+	// IdleTime is the time since the opposite path delivered.
+	IdleTime time.Duration
+	// These are the input of a LossEpisode.
+	OutboundCounts, InboundCounts LossCounts
 	// IsHeard means that the opposite path delivers, with InboundRawDelay.
 	IsHeard         bool
 	InboundRawDelay wire.Timestamp
@@ -51,6 +56,10 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			DelayExcess:     current.delay.getExcessBound(),
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),
+			Jitter:          current.delay.jitter,
+			IdleTime:        now - current.inbound.lastReceivedAt,
+			OutboundCounts:  newLossCounts(current.lastAck),
+			InboundCounts:   newLossCounts(current.inbound.ack),
 			IsHeard:         current.isStillHeard(now),
 			InboundRawDelay: current.inbound.getRawDelay(),
 			SentBytes:       current.sentBytes,

@@ -66,6 +66,7 @@ func (n *Node) updateAggregates(ctx context.Context) {
 		case <-ticks:
 		}
 		config, hasSurged := n.snapshot.Load(), false
+		n.usage.Update(n.mesh.Now(), config.policy)
 		n.applySiblingLoads(config)
 		for egress := range config.allNeighbors {
 			for traffic := range egress.allAggregates {

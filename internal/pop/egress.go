@@ -8,6 +8,7 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -62,7 +63,8 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 		return reason
 	}
 	site.recordIngress(header.Segment(0).PoP())
-	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), packet, header.Copy())
+	counter := usage.NewKey(siteID, header.Class(), usage.Received, header.Segment(0).PoP())
+	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), packet, header.Copy(), counter)
 }
 
 // checkDelivery repeats the decision of the ingress on w.flow, because that PoP may hold an older revision.
@@ -84,11 +86,16 @@ func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32
 }
 
 // deliverPacket sends the first copy of packet that arrives to site, which may be nil.
-func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet, copyNumber uint8) drop.Reason {
+func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet, copyNumber uint8, counter usage.Key) drop.Reason {
 	if site == nil {
 		return drop.SiteUnreachable
 	}
-	if !site.acceptCopy(packet.Tag, copyNumber) {
+	// No one machine sees all divergent copies, so the packet is counted where copy 0 arrives.
+	isAccepted := site.acceptCopy(packet.Tag, copyNumber)
+	if packet.Tag.IsDivergent && copyNumber == 0 || !packet.Tag.IsDivergent && isAccepted {
+		w.usage.AddBytes(counter, len(packet.Data))
+	}
+	if !isAccepted {
 		return drop.SecondCopy
 	}
 	if packet.Tag.IsDivergent && copyNumber != 0 {

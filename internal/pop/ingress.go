@@ -6,6 +6,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -69,7 +70,9 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, received wire.Treatment) drop.Reason {
 	treatment := getTreatment(packet.class.Service, packet.class.Copies)
 	source.recordPacket(w.Now())
+	class := packet.class.ID // The site's rate may demote the packet.
 	if !w.applySiteRate(source, packet) {
+		w.countSentPacket(packet, received, class, 0)
 		return drop.RateLimit
 	}
 	if received&wire.TreatmentSecondCopy != 0 {
@@ -81,13 +84,23 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	}
 	w.correctTreatment(source, packet, received, treatment|w.selectStandbyTreatment(source, egress, packet.class))
 	if !ok {
+		w.countSentPacket(packet, received, class, 0)
 		return drop.NotReady
 	}
 	w.counters[stageIngress].add(len(packet.Data))
 	if egress.aggregate == nil {
+		w.countSentPacket(packet, received, class, 0)
 		return w.sendCopies(egress, localRoute, packet)
 	}
+	w.countSentPacket(packet, received, class, egress.aggregate.egress.id)
 	return w.admitPacket(egress, packet)
+}
+
+// countSentPacket leaves a packet that the edge has sent to two machines to the one with the first copy.
+func (w *worker) countSentPacket(packet *classifiedPacket, received wire.Treatment, class wire.ClassID, egress wire.PoPID) {
+	if received&wire.TreatmentSecondCopy == 0 {
+		w.usage.AddBytes(usage.NewKey(packet.source, class, usage.Sent, egress), len(packet.Data))
+	}
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {
@@ -130,7 +143,8 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 	if egress.aggregate == nil {
 		destination := w.node.sites.find(packet.destination.ID)
 		destination.recordIngress(w.node.id)
-		return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.Packet, copyNumber)
+		counter := usage.NewKey(packet.destination.ID, packet.class.ID, usage.Received, 0)
+		return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.Packet, copyNumber, counter)
 	}
 	recipient := packet.selectEgressLink(egress.aggregate.egress, copyNumber)
 	keys := recipient.peer.CurrentSession()

@@ -22,6 +22,7 @@ import (
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/pop/spread"
+	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -82,6 +83,7 @@ type Node struct {
 	hasStuckWorker atomic.Bool
 
 	reporter reporter
+	usage    usage.Meter
 	// traceProbes maps the ID of each running *traceProbe to it.
 	traceProbes sync.Map
 }
@@ -120,6 +122,7 @@ func New(options Options) (*Node, error) {
 	node.routers = wireguard.NewServer(routerHost{node}, options.WireGuardKey, &node.mesh.Drops)
 	for range conns {
 		added := &worker{node: node, index: len(node.workers), tasks: make(chan func(), taskQueueSize)}
+		node.usage.AddCounters(&added.usage)
 		added.Worker = node.mesh.AddWorker(added)
 		node.workers = append(node.workers, added)
 	}

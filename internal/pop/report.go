@@ -8,7 +8,6 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/capacity"
-	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -30,6 +29,7 @@ type reporter struct {
 	// busyAt is the time of the last report that found new packets.
 	busyAt    time.Duration
 	portBytes [wire.MaxProviders]byteCounts
+	sites     siteReporter
 }
 
 func (r *reporter) signalChange() {
@@ -53,10 +53,11 @@ func (m *rateMeter) measure(now time.Duration, count uint64) uint64 {
 	return m.perSecond
 }
 
-// reportedDelay is a raw delay to the run of a peer that has bootID.
+// reportedDelay is a raw delay to the run of a peer that has bootID, and the loss of the same path.
 type reportedDelay struct {
 	bootID   uint32
 	rawDelay wire.Timestamp
+	loss     link.LossEpisode
 }
 
 type pathStates [wire.MaxProviders]controlv1.PathState
@@ -104,12 +105,12 @@ func (n *Node) BuildReport() *controlv1.Report {
 		if report.IsUndesignated {
 			continue
 		}
-		peer.getLink().reportPaths(now, &n.capacity, report.Paths)
+		peer.getLink().reportPaths(now, &n.capacity, report)
 		if !slices.Contains(report.Paths.Peers, uint32(peer.id)) || slices.Contains(headlessPoPs, peer.id) {
 			peer.reportInboundPaths(report.InboundPaths)
 		}
 	}
-	report.ConnectedSites = n.listConnectedSites()
+	n.reportSites(now, report)
 	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, n.countPackets())
 	report.StrandedSites = n.listStrandedSites(config)
 	return report
@@ -136,7 +137,7 @@ func (r *reporter) measurePacketRate(now time.Duration, packetCount uint64) uint
 func (n *Node) listConnectedSites() []uint32 {
 	var ids []uint32
 	for site := range n.sites.all {
-		if site.getGrade().Fault != health.ReportedDown {
+		if site.isConnected() {
 			ids = append(ids, uint32(site.id))
 		}
 	}
@@ -155,7 +156,8 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
 	var loads [wire.MaxProviders]struct {
 		sentBps, capacityBps uint64
-		delayExcess          time.Duration
+		delayExcess, jitter  time.Duration
+		lossRate             float64
 	}
 	for remote := range n.allLinks {
 		measurements, _ := remote.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
@@ -166,6 +168,7 @@ func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, rep
 			ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
 			if convertPathState(path.Quality) != controlv1.PathState_PATH_STATE_DOWN {
 				load.sentBps, load.delayExcess = load.sentBps+sentBps, max(load.delayExcess, path.DelayExcess)
+				load.jitter, load.lossRate = max(load.jitter, path.Jitter), max(load.lossRate, path.LossRate)
 				load.capacityBps = max(load.capacityBps, capacities.GetPathCapacity(remote.capacity, path.Provider))
 			}
 		}
@@ -174,29 +177,36 @@ func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, rep
 		if load.sentBps >= minReportedLoadBps || load.capacityBps > 0 {
 			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
 				Peer: uint32(n.id), Provider: uint32(provider), SentBps: load.sentBps, MeasuredCapacityBps: load.capacityBps,
-				DelayExcessUs: uint32(load.delayExcess.Microseconds()),
+				DelayExcessUs: uint32(load.delayExcess.Microseconds()), JitterUs: uint32(load.jitter.Microseconds()), LossPpm: uint32(1e6 * load.lossRate),
 			})
 		}
 	}
 }
 
-func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, columns *controlv1.PathColumns) {
+func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report) {
 	measurements, bootID := l.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	for _, path := range measurements {
 		state := convertPathState(path.Quality)
 		if state == controlv1.PathState_PATH_STATE_UP && path.IsSuspect {
 			state = controlv1.PathState_PATH_STATE_SUSPECT
 		}
+		last := &l.reportedDelays[path.Provider]
 		if state == controlv1.PathState_PATH_STATE_DOWN {
+			last.loss = link.LossEpisode{}
 			continue
 		}
 		// A lower delay would attract traffic, so it waits for the capacity that a burst is measuring.
-		if last := &l.reportedDelays[path.Provider]; last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, l.capacity, path.Provider) {
+		if last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, l.capacity, path.Provider) {
 			path.RawDelay = last.rawDelay
 		} else {
-			*last = reportedDelay{bootID, path.RawDelay}
+			last.bootID, last.rawDelay = bootID, path.RawDelay
 		}
-		l.pop.appendPath(columns, bootID, state, path)
+		l.pop.appendPath(report.Paths, bootID, state, path)
+		if last.loss.Update(now, path.OutboundCounts, path.Quality == link.Lossy); path.Quality == link.Lossy {
+			report.LossyPaths = append(report.LossyPaths, &controlv1.LossyPath{
+				Peer: uint32(l.pop.id), Provider: uint32(path.Provider), LossRatio: float32(last.loss.GetRatio()), IsPresumed: !last.loss.HasLoss(),
+			})
+		}
 	}
 }
 

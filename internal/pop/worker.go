@@ -11,6 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/failover"
+	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
@@ -53,6 +54,7 @@ type worker struct {
 	// config is the snapshot that the current record is processed with.
 	config   *snapshot
 	counters [stageCount]trafficCounter
+	usage    usage.Counters
 	notices  scheduler.Notices
 
 	flows          flowTable
@@ -165,6 +167,7 @@ func (w *worker) FinishBatch() time.Duration {
 		w.counters[index].publish()
 	}
 	w.demotedCounter.publish()
+	w.usage.Publish()
 	wakeAt := w.sendDelayedPackets()
 	if w != w.node.workers[0] {
 		return wakeAt

@@ -34,7 +34,7 @@ func (b browser) waitForColor(selector, colorName string, isExpected bool) {
 
 func TestDashboardFollowsFaults(t *testing.T) {
 	s, b := openLabDashboard(t, "testdata/dashboard.yaml")
-	b.waitForText("#summary", `PoPs up 6 / 6 .* Paths up 120 / 120 .* 6 / 6 PoPs current Sites 120 240 sessions`)
+	b.waitForText("#summary", `PoPs up 6 / 6 .* Paths up 120 / 120 .* 6 / 6 PoPs current Sites connected 120 / 120 none down`)
 	assert.NotContains(t, evaluateScript[string](b, "location.href"), "token")
 	b.waitForText("#port-utilization", `iad · . out [1-9]`)
 	b.waitForColor("#matrix", "down", false)
@@ -46,31 +46,35 @@ func TestDashboardFollowsFaults(t *testing.T) {
 
 	s.requireSuccess("lab", "fault", "{action: set_paths, providers: [b], down: true}")
 	b.waitForText("#summary", `Paths up 90 / 120 0 degraded, 30 down`)
+	b.waitForText("#health", `State: outage provider b is down \(30 of 30 paths\)`)
 	b.waitForText("#routes", `Direct paths .* b down`)
 	b.waitForColor("#matrix", "down", true)
 	s.requireSuccess("lab", "fault", "{action: kill, pop: lhr}")
 	b.waitForText("#events", `failure PoP down: lhr`)
 	b.waitForText("#pops .down", `^lhr$`)
 	b.waitForColor("#map", "down", true)
+	b.waitForText("#incidents", `PoP lhr is down .* ongoing .* moved from lhr to `)
 	b.saveScreenshot("faults")
 
 	b.waitForText("#site-count", `100 of 120`)
 	site := evaluateScript[string](b, `document.querySelector("#sites tr:last-child button").value`)
-	b.runActions(chromedp.SendKeys("#site-filter", strings.ToUpper(site)), chromedp.Click("#sites button"))
+	b.runActions(chromedp.SendKeys("#site-filter", strings.ToUpper(site)))
+	b.waitForText("#sites", `^`+site+` `)
+	evaluateScript[bool](b, `document.querySelector("#sites button").click() ?? true`)
 	b.waitForText("#site-detail", site+` is connected to [a-z]{3}\b`)
 	s.requireSuccess("delete", "site", site)
 	b.waitForText("#site-count", `0 of 0`)
-	b.waitForText("#summary", `Sites 119`)
+	b.waitForText("#summary", `Sites connected \d+ / 119`)
 
 	assert.Empty(t, evaluateScript[[]string](b,
 		`performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))`))
 
 	s.requireSuccess("lab", "fault", "{action: kill, controller: all, for: 3s}")
-	b.waitForText("#errors", `stale`)
+	b.waitForText("#errors", `stale for \d+ s: .* Other replicas: ?c2 ?c3`)
 	b.waitForText("#errors", `^$`)
 	b.runActions(chromedp.SendKeys("#site-filter", strings.Repeat("\b", len(site))))
 	s.requireSuccess("delete", "site", evaluateScript[string](b, `document.querySelector("#sites button").value`))
-	b.waitForText("#summary", `Sites 118`)
+	b.waitForText("#summary", `Sites connected \d+ / 118`)
 }
 
 func TestDashboardWithoutCoordinates(t *testing.T) {
@@ -97,7 +101,7 @@ func TestDashboardNeedsTokenAndShowsTextAsText(t *testing.T) {
 	b.waitForText("#sign-in", `Sign in`)
 	assert.Empty(t, evaluateScript[string](b, `document.querySelector("#summary").textContent`))
 	b.runActions(chromedp.SendKeys("#token", "wrong\r"))
-	b.waitForText("#sign-in-error", `token`)
+	b.waitForText("#sign-in-error", `^This token is wrong, has expired or was deleted\.$`)
 
 	token := strings.Fields(s.requireSuccess("token", "create", "viewer", "--role", "read-only"))[0]
 	b.runActions(chromedp.SendKeys("#token", token+"\r"))

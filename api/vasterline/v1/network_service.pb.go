@@ -30,6 +30,8 @@ const (
 	// In hold-down, lossy, or dropping large datagrams. Used only as a last resort.
 	LinkState_LINK_STATE_DEGRADED LinkState = 1
 	LinkState_LINK_STATE_UP       LinkState = 2
+	// No PoP reports.
+	LinkState_LINK_STATE_UNKNOWN LinkState = 3
 )
 
 // Enum value maps for LinkState.
@@ -38,11 +40,13 @@ var (
 		0: "LINK_STATE_DOWN",
 		1: "LINK_STATE_DEGRADED",
 		2: "LINK_STATE_UP",
+		3: "LINK_STATE_UNKNOWN",
 	}
 	LinkState_value = map[string]int32{
 		"LINK_STATE_DOWN":     0,
 		"LINK_STATE_DEGRADED": 1,
 		"LINK_STATE_UP":       2,
+		"LINK_STATE_UNKNOWN":  3,
 	}
 )
 
@@ -73,6 +77,61 @@ func (LinkState) EnumDescriptor() ([]byte, []int) {
 	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{0}
 }
 
+type NetworkHealth_State int32
+
+const (
+	// No PoP reports, or the leader is new. Traffic may be flowing.
+	NetworkHealth_UNKNOWN NetworkHealth_State = 0
+	NetworkHealth_HEALTHY NetworkHealth_State = 1
+	// Any fault short of an outage.
+	NetworkHealth_DEGRADED NetworkHealth_State = 2
+	// A PoP, a provider or over 5% of the joined sites are down.
+	NetworkHealth_OUTAGE NetworkHealth_State = 3
+)
+
+// Enum value maps for NetworkHealth_State.
+var (
+	NetworkHealth_State_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "HEALTHY",
+		2: "DEGRADED",
+		3: "OUTAGE",
+	}
+	NetworkHealth_State_value = map[string]int32{
+		"UNKNOWN":  0,
+		"HEALTHY":  1,
+		"DEGRADED": 2,
+		"OUTAGE":   3,
+	}
+)
+
+func (x NetworkHealth_State) Enum() *NetworkHealth_State {
+	p := new(NetworkHealth_State)
+	*p = x
+	return p
+}
+
+func (x NetworkHealth_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NetworkHealth_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_vasterline_v1_network_service_proto_enumTypes[1].Descriptor()
+}
+
+func (NetworkHealth_State) Type() protoreflect.EnumType {
+	return &file_vasterline_v1_network_service_proto_enumTypes[1]
+}
+
+func (x NetworkHealth_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NetworkHealth_State.Descriptor instead.
+func (NetworkHealth_State) EnumDescriptor() ([]byte, []int) {
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type PopStatus_State int32
 
 const (
@@ -83,6 +142,8 @@ const (
 	// Sends reports, but no peer reaches it.
 	PopStatus_ISOLATED PopStatus_State = 2
 	PopStatus_UP       PopStatus_State = 3
+	// No PoP reports, so nothing is known of this one. It may be forwarding.
+	PopStatus_UNKNOWN PopStatus_State = 4
 )
 
 // Enum value maps for PopStatus_State.
@@ -92,12 +153,14 @@ var (
 		1: "HEADLESS",
 		2: "ISOLATED",
 		3: "UP",
+		4: "UNKNOWN",
 	}
 	PopStatus_State_value = map[string]int32{
 		"DOWN":     0,
 		"HEADLESS": 1,
 		"ISOLATED": 2,
 		"UP":       3,
+		"UNKNOWN":  4,
 	}
 )
 
@@ -112,11 +175,11 @@ func (x PopStatus_State) String() string {
 }
 
 func (PopStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[1].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[2].Descriptor()
 }
 
 func (PopStatus_State) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[1]
+	return &file_vasterline_v1_network_service_proto_enumTypes[2]
 }
 
 func (x PopStatus_State) Number() protoreflect.EnumNumber {
@@ -125,7 +188,7 @@ func (x PopStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PopStatus_State.Descriptor instead.
 func (PopStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{2, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type MemberStatus_State int32
@@ -167,11 +230,11 @@ func (x MemberStatus_State) String() string {
 }
 
 func (MemberStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[2].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[3].Descriptor()
 }
 
 func (MemberStatus_State) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[2]
+	return &file_vasterline_v1_network_service_proto_enumTypes[3]
 }
 
 func (x MemberStatus_State) Number() protoreflect.EnumNumber {
@@ -180,7 +243,7 @@ func (x MemberStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberStatus_State.Descriptor instead.
 func (MemberStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type TraceResponse_Outcome int32
@@ -232,11 +295,11 @@ func (x TraceResponse_Outcome) String() string {
 }
 
 func (TraceResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[3].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[4].Descriptor()
 }
 
 func (TraceResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[3]
+	return &file_vasterline_v1_network_service_proto_enumTypes[4]
 }
 
 func (x TraceResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -245,7 +308,7 @@ func (x TraceResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TraceResponse_Outcome.Descriptor instead.
 func (TraceResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type NetworkEvent_Kind int32
@@ -293,11 +356,11 @@ func (x NetworkEvent_Kind) String() string {
 }
 
 func (NetworkEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_vasterline_v1_network_service_proto_enumTypes[4].Descriptor()
+	return file_vasterline_v1_network_service_proto_enumTypes[5].Descriptor()
 }
 
 func (NetworkEvent_Kind) Type() protoreflect.EnumType {
-	return &file_vasterline_v1_network_service_proto_enumTypes[4]
+	return &file_vasterline_v1_network_service_proto_enumTypes[5]
 }
 
 func (x NetworkEvent_Kind) Number() protoreflect.EnumNumber {
@@ -306,7 +369,7 @@ func (x NetworkEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NetworkEvent_Kind.Descriptor instead.
 func (NetworkEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{25, 0}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type GetNetworkStatusRequest struct {
@@ -381,9 +444,15 @@ type GetNetworkStatusResponse struct {
 	DegradedPathCount uint32       `protobuf:"varint,9,opt,name=degraded_path_count,json=degradedPathCount,proto3" json:"degraded_path_count,omitempty"`
 	Pops              []*PopStatus `protobuf:"bytes,10,rep,name=pops,proto3" json:"pops,omitempty"`
 	// The newest revision that `epoch` reflects.
-	PlannedRevision uint64 `protobuf:"varint,11,opt,name=planned_revision,json=plannedRevision,proto3" json:"planned_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	PlannedRevision uint64         `protobuf:"varint,11,opt,name=planned_revision,json=plannedRevision,proto3" json:"planned_revision,omitempty"`
+	Health          *NetworkHealth `protobuf:"bytes,12,opt,name=health,proto3" json:"health,omitempty"`
+	SiteCounts      *SiteCounts    `protobuf:"bytes,13,opt,name=site_counts,json=siteCounts,proto3" json:"site_counts,omitempty"`
+	// All paths while no PoP reports, and otherwise 0.
+	UnknownPathCount uint32 `protobuf:"varint,14,opt,name=unknown_path_count,json=unknownPathCount,proto3" json:"unknown_path_count,omitempty"`
+	// Of all providers. Absent if no path carries traffic.
+	FullestPath   *PathUtilization `protobuf:"bytes,15,opt,name=fullest_path,json=fullestPath,proto3" json:"fullest_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNetworkStatusResponse) Reset() {
@@ -493,6 +562,156 @@ func (x *GetNetworkStatusResponse) GetPlannedRevision() uint64 {
 	return 0
 }
 
+func (x *GetNetworkStatusResponse) GetHealth() *NetworkHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetSiteCounts() *SiteCounts {
+	if x != nil {
+		return x.SiteCounts
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetUnknownPathCount() uint32 {
+	if x != nil {
+		return x.UnknownPathCount
+	}
+	return 0
+}
+
+func (x *GetNetworkStatusResponse) GetFullestPath() *PathUtilization {
+	if x != nil {
+		return x.FullestPath
+	}
+	return nil
+}
+
+// NetworkHealth is the overall state.
+type NetworkHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State NetworkHealth_State    `protobuf:"varint,1,opt,name=state,proto3,enum=vasterline.v1.NetworkHealth_State" json:"state,omitempty"`
+	// For an operator, widest first. The wording may change.
+	Causes        []string `protobuf:"bytes,2,rep,name=causes,proto3" json:"causes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkHealth) Reset() {
+	*x = NetworkHealth{}
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkHealth) ProtoMessage() {}
+
+func (x *NetworkHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkHealth.ProtoReflect.Descriptor instead.
+func (*NetworkHealth) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NetworkHealth) GetState() NetworkHealth_State {
+	if x != nil {
+		return x.State
+	}
+	return NetworkHealth_UNKNOWN
+}
+
+func (x *NetworkHealth) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+type PathUtilization struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Provider      string                 `protobuf:"bytes,3,opt,name=provider,proto3" json:"provider,omitempty"`
+	Utilization   *Utilization           `protobuf:"bytes,4,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathUtilization) Reset() {
+	*x = PathUtilization{}
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathUtilization) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathUtilization) ProtoMessage() {}
+
+func (x *PathUtilization) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathUtilization.ProtoReflect.Descriptor instead.
+func (*PathUtilization) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PathUtilization) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *PathUtilization) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *PathUtilization) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *PathUtilization) GetUtilization() *Utilization {
+	if x != nil {
+		return x.Utilization
+	}
+	return nil
+}
+
 type PopStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -521,7 +740,7 @@ type PopStatus struct {
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[2]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +752,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[2]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +765,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PopStatus) GetName() string {
@@ -680,7 +899,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +911,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +924,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberStatus) GetIndex() uint32 {
@@ -779,7 +998,7 @@ type PortStatus struct {
 
 func (x *PortStatus) Reset() {
 	*x = PortStatus{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +1010,7 @@ func (x *PortStatus) String() string {
 func (*PortStatus) ProtoMessage() {}
 
 func (x *PortStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1023,7 @@ func (x *PortStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortStatus.ProtoReflect.Descriptor instead.
 func (*PortStatus) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PortStatus) GetProvider() string {
@@ -854,7 +1073,7 @@ type Utilization struct {
 
 func (x *Utilization) Reset() {
 	*x = Utilization{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1085,7 @@ func (x *Utilization) String() string {
 func (*Utilization) ProtoMessage() {}
 
 func (x *Utilization) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1098,7 @@ func (x *Utilization) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Utilization.ProtoReflect.Descriptor instead.
 func (*Utilization) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Utilization) GetRateMbps() float64 {
@@ -912,7 +1131,7 @@ type DrainProgress struct {
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1143,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1156,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainProgress) GetRouteCount() uint32 {
@@ -978,7 +1197,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1209,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1222,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPathsRequest) GetProvider() string {
@@ -1024,7 +1243,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1255,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1268,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPathsResponse) GetPops() []string {
@@ -1083,7 +1302,7 @@ type PathMatrix struct {
 
 func (x *PathMatrix) Reset() {
 	*x = PathMatrix{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1314,7 @@ func (x *PathMatrix) String() string {
 func (*PathMatrix) ProtoMessage() {}
 
 func (x *PathMatrix) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1327,7 @@ func (x *PathMatrix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMatrix.ProtoReflect.Descriptor instead.
 func (*PathMatrix) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathMatrix) GetProvider() string {
@@ -1151,7 +1370,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1382,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1395,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRoutesRequest) GetIngress() string {
@@ -1210,7 +1429,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1441,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1454,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{11}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRoutesResponse) GetEpoch() string {
@@ -1267,7 +1486,7 @@ type ClassRoutes struct {
 
 func (x *ClassRoutes) Reset() {
 	*x = ClassRoutes{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1498,7 @@ func (x *ClassRoutes) String() string {
 func (*ClassRoutes) ProtoMessage() {}
 
 func (x *ClassRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[12]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1511,7 @@ func (x *ClassRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassRoutes.ProtoReflect.Descriptor instead.
 func (*ClassRoutes) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{12}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClassRoutes) GetClass() string {
@@ -1342,7 +1561,7 @@ type PlannedRoute struct {
 
 func (x *PlannedRoute) Reset() {
 	*x = PlannedRoute{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1573,7 @@ func (x *PlannedRoute) String() string {
 func (*PlannedRoute) ProtoMessage() {}
 
 func (x *PlannedRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[13]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1586,7 @@ func (x *PlannedRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedRoute.ProtoReflect.Descriptor instead.
 func (*PlannedRoute) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{13}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlannedRoute) GetRoute() *RouteDetail {
@@ -1409,7 +1628,7 @@ type RouteDetail struct {
 
 func (x *RouteDetail) Reset() {
 	*x = RouteDetail{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1640,7 @@ func (x *RouteDetail) String() string {
 func (*RouteDetail) ProtoMessage() {}
 
 func (x *RouteDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[14]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1653,7 @@ func (x *RouteDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteDetail.ProtoReflect.Descriptor instead.
 func (*RouteDetail) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{14}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RouteDetail) GetHops() []*RouteHop {
@@ -1473,7 +1692,7 @@ type RouteHop struct {
 
 func (x *RouteHop) Reset() {
 	*x = RouteHop{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1704,7 @@ func (x *RouteHop) String() string {
 func (*RouteHop) ProtoMessage() {}
 
 func (x *RouteHop) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[15]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1717,7 @@ func (x *RouteHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteHop.ProtoReflect.Descriptor instead.
 func (*RouteHop) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{15}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RouteHop) GetFrom() string {
@@ -1554,7 +1773,7 @@ type ExplainRouteRequest struct {
 
 func (x *ExplainRouteRequest) Reset() {
 	*x = ExplainRouteRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1785,7 @@ func (x *ExplainRouteRequest) String() string {
 func (*ExplainRouteRequest) ProtoMessage() {}
 
 func (x *ExplainRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[16]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1798,7 @@ func (x *ExplainRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRouteRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRouteRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{16}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExplainRouteRequest) GetIngress() string {
@@ -1619,7 +1838,7 @@ type ExplainRouteResponse struct {
 
 func (x *ExplainRouteResponse) Reset() {
 	*x = ExplainRouteResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1850,7 @@ func (x *ExplainRouteResponse) String() string {
 func (*ExplainRouteResponse) ProtoMessage() {}
 
 func (x *ExplainRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[17]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1863,7 @@ func (x *ExplainRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRouteResponse.ProtoReflect.Descriptor instead.
 func (*ExplainRouteResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{17}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainRouteResponse) GetEpoch() string {
@@ -1700,7 +1919,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1931,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[18]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1944,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{18}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TraceRequest) GetSite() string {
@@ -1807,7 +2026,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2038,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[19]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2051,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{19}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TraceResponse) GetFlow() *TraceRequest {
@@ -1945,7 +2164,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2176,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[20]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2189,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{20}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MatchedRule) GetPolicy() string {
@@ -2004,7 +2223,7 @@ type TracedRoute struct {
 
 func (x *TracedRoute) Reset() {
 	*x = TracedRoute{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2235,7 @@ func (x *TracedRoute) String() string {
 func (*TracedRoute) ProtoMessage() {}
 
 func (x *TracedRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[21]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2248,7 @@ func (x *TracedRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracedRoute.ProtoReflect.Descriptor instead.
 func (*TracedRoute) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{21}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TracedRoute) GetHops() []*TraceHop {
@@ -2057,7 +2276,7 @@ type TraceHop struct {
 
 func (x *TraceHop) Reset() {
 	*x = TraceHop{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2288,7 @@ func (x *TraceHop) String() string {
 func (*TraceHop) ProtoMessage() {}
 
 func (x *TraceHop) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[22]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2301,7 @@ func (x *TraceHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceHop.ProtoReflect.Descriptor instead.
 func (*TraceHop) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{22}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TraceHop) GetFrom() string {
@@ -2131,17 +2350,20 @@ type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Returns only events with a higher ID.
 	AfterId uint64 `protobuf:"varint,1,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
-	// Returns only the newest events; 0 means all. The leader keeps the last 4,096.
+	// Returns only the newest events; 0 means 4,096, which is the maximum.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Returns only events that involve this PoP.
-	Pop           string `protobuf:"bytes,3,opt,name=pop,proto3" json:"pop,omitempty"`
+	Pop string `protobuf:"bytes,3,opt,name=pop,proto3" json:"pop,omitempty"`
+	// Returns only events in this period. Either end may be absent.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2375,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[23]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2388,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{23}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEventsRequest) GetAfterId() uint64 {
@@ -2190,6 +2412,20 @@ func (x *ListEventsRequest) GetPop() string {
 	return ""
 }
 
+func (x *ListEventsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ListEventsRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type ListEventsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*NetworkEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -2199,7 +2435,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2447,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[24]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2460,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{24}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEventsResponse) GetEvents() []*NetworkEvent {
@@ -2250,7 +2486,7 @@ type NetworkEvent struct {
 
 func (x *NetworkEvent) Reset() {
 	*x = NetworkEvent{}
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2498,7 @@ func (x *NetworkEvent) String() string {
 func (*NetworkEvent) ProtoMessage() {}
 
 func (x *NetworkEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_network_service_proto_msgTypes[25]
+	mi := &file_vasterline_v1_network_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2511,7 @@ func (x *NetworkEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkEvent.ProtoReflect.Descriptor instead.
 func (*NetworkEvent) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{25}
+	return file_vasterline_v1_network_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NetworkEvent) GetId() uint64 {
@@ -2324,10 +2560,10 @@ var File_vasterline_v1_network_service_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/v1/network_service.proto\x12\rvasterline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"D\n" +
+	"#vasterline/v1/network_service.proto\x12\rvasterline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cvasterline/v1/incident.proto\x1a\x1fvasterline/v1/site_status.proto\"D\n" +
 	"\x17GetNetworkStatusRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x17\n" +
-	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xd9\x03\n" +
+	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xbc\x05\n" +
 	"\x18GetNetworkStatusResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
@@ -2341,7 +2577,26 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x13degraded_path_count\x18\t \x01(\rR\x11degradedPathCount\x12,\n" +
 	"\x04pops\x18\n" +
 	" \x03(\v2\x18.vasterline.v1.PopStatusR\x04pops\x12)\n" +
-	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\"\xdb\x05\n" +
+	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\x124\n" +
+	"\x06health\x18\f \x01(\v2\x1c.vasterline.v1.NetworkHealthR\x06health\x12:\n" +
+	"\vsite_counts\x18\r \x01(\v2\x19.vasterline.v1.SiteCountsR\n" +
+	"siteCounts\x12,\n" +
+	"\x12unknown_path_count\x18\x0e \x01(\rR\x10unknownPathCount\x12A\n" +
+	"\ffullest_path\x18\x0f \x01(\v2\x1e.vasterline.v1.PathUtilizationR\vfullestPath\"\x9e\x01\n" +
+	"\rNetworkHealth\x128\n" +
+	"\x05state\x18\x01 \x01(\x0e2\".vasterline.v1.NetworkHealth.StateR\x05state\x12\x16\n" +
+	"\x06causes\x18\x02 \x03(\tR\x06causes\";\n" +
+	"\x05State\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\v\n" +
+	"\aHEALTHY\x10\x01\x12\f\n" +
+	"\bDEGRADED\x10\x02\x12\n" +
+	"\n" +
+	"\x06OUTAGE\x10\x03\"\x8f\x01\n" +
+	"\x0fPathUtilization\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
+	"\bprovider\x18\x03 \x01(\tR\bprovider\x12<\n" +
+	"\vutilization\x18\x04 \x01(\v2\x1a.vasterline.v1.UtilizationR\vutilization\"\xe8\x05\n" +
 	"\tPopStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1a\n" +
@@ -2360,12 +2615,13 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x05ports\x18\r \x03(\v2\x19.vasterline.v1.PortStatusR\x05ports\x122\n" +
 	"\x05drain\x18\x0e \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\x125\n" +
 	"\amembers\x18\x14 \x03(\v2\x1b.vasterline.v1.MemberStatusR\amembers\x12)\n" +
-	"\x10capacity_warning\x18\x15 \x01(\tR\x0fcapacityWarning\"5\n" +
+	"\x10capacity_warning\x18\x15 \x01(\tR\x0fcapacityWarning\"B\n" +
 	"\x05State\x12\b\n" +
 	"\x04DOWN\x10\x00\x12\f\n" +
 	"\bHEADLESS\x10\x01\x12\f\n" +
 	"\bISOLATED\x10\x02\x12\x06\n" +
-	"\x02UP\x10\x03\"\xb8\x03\n" +
+	"\x02UP\x10\x03\x12\v\n" +
+	"\aUNKNOWN\x10\x04\"\xb8\x03\n" +
 	"\fMemberStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x127\n" +
 	"\x05state\x18\x02 \x01(\x0e2!.vasterline.v1.MemberStatus.StateR\x05state\x12;\n" +
@@ -2506,11 +2762,13 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x05 \x01(\x01H\x00R\adelayMs\x88\x01\x01\x12'\n" +
 	"\rround_trip_ms\x18\x06 \x01(\x01H\x01R\vroundTripMs\x88\x01\x01B\v\n" +
 	"\t_delay_msB\x10\n" +
-	"\x0e_round_trip_ms\"V\n" +
+	"\x0e_round_trip_ms\"\xba\x01\n" +
 	"\x11ListEventsRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x10\n" +
-	"\x03pop\x18\x03 \x01(\tR\x03pop\"I\n" +
+	"\x03pop\x18\x03 \x01(\tR\x03pop\x120\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"I\n" +
 	"\x12ListEventsResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.vasterline.v1.NetworkEventR\x06events\"\xbe\x02\n" +
 	"\fNetworkEvent\x12\x0e\n" +
@@ -2527,11 +2785,12 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\bRECOVERY\x10\x03\x12\v\n" +
 	"\aREROUTE\x10\x04\x12\x0f\n" +
 	"\vMAINTENANCE\x10\x05\x12\f\n" +
-	"\bELECTION\x10\x06*L\n" +
+	"\bELECTION\x10\x06*d\n" +
 	"\tLinkState\x12\x13\n" +
 	"\x0fLINK_STATE_DOWN\x10\x00\x12\x17\n" +
 	"\x13LINK_STATE_DEGRADED\x10\x01\x12\x11\n" +
-	"\rLINK_STATE_UP\x10\x022\xa3\x04\n" +
+	"\rLINK_STATE_UP\x10\x02\x12\x16\n" +
+	"\x12LINK_STATE_UNKNOWN\x10\x032\xee\x05\n" +
 	"\x0eNetworkService\x12h\n" +
 	"\x10GetNetworkStatus\x12&.vasterline.v1.GetNetworkStatusRequest\x1a'.vasterline.v1.GetNetworkStatusResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\tListPaths\x12\x1f.vasterline.v1.ListPathsRequest\x1a .vasterline.v1.ListPathsResponse\"\x03\x90\x02\x01\x12S\n" +
@@ -2539,7 +2798,9 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\fExplainRoute\x12\".vasterline.v1.ExplainRouteRequest\x1a#.vasterline.v1.ExplainRouteResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\x05Trace\x12\x1b.vasterline.v1.TraceRequest\x1a\x1c.vasterline.v1.TraceResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\n" +
-	"ListEvents\x12 .vasterline.v1.ListEventsRequest\x1a!.vasterline.v1.ListEventsResponse\"\x03\x90\x02\x01B:Z8vasterline.dev/vasterline/api/vasterline/v1;vasterlinev1b\x06proto3"
+	"ListEvents\x12 .vasterline.v1.ListEventsRequest\x1a!.vasterline.v1.ListEventsResponse\"\x03\x90\x02\x01\x12h\n" +
+	"\x10ListSiteStatuses\x12&.vasterline.v1.ListSiteStatusesRequest\x1a'.vasterline.v1.ListSiteStatusesResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\rListIncidents\x12#.vasterline.v1.ListIncidentsRequest\x1a$.vasterline.v1.ListIncidentsResponse\"\x03\x90\x02\x01B:Z8vasterline.dev/vasterline/api/vasterline/v1;vasterlinev1b\x06proto3"
 
 var (
 	file_vasterline_v1_network_service_proto_rawDescOnce sync.Once
@@ -2553,95 +2814,114 @@ func file_vasterline_v1_network_service_proto_rawDescGZIP() []byte {
 	return file_vasterline_v1_network_service_proto_rawDescData
 }
 
-var file_vasterline_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_vasterline_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_vasterline_v1_network_service_proto_goTypes = []any{
 	(LinkState)(0),                   // 0: vasterline.v1.LinkState
-	(PopStatus_State)(0),             // 1: vasterline.v1.PopStatus.State
-	(MemberStatus_State)(0),          // 2: vasterline.v1.MemberStatus.State
-	(TraceResponse_Outcome)(0),       // 3: vasterline.v1.TraceResponse.Outcome
-	(NetworkEvent_Kind)(0),           // 4: vasterline.v1.NetworkEvent.Kind
-	(*GetNetworkStatusRequest)(nil),  // 5: vasterline.v1.GetNetworkStatusRequest
-	(*GetNetworkStatusResponse)(nil), // 6: vasterline.v1.GetNetworkStatusResponse
-	(*PopStatus)(nil),                // 7: vasterline.v1.PopStatus
-	(*MemberStatus)(nil),             // 8: vasterline.v1.MemberStatus
-	(*PortStatus)(nil),               // 9: vasterline.v1.PortStatus
-	(*Utilization)(nil),              // 10: vasterline.v1.Utilization
-	(*DrainProgress)(nil),            // 11: vasterline.v1.DrainProgress
-	(*ListPathsRequest)(nil),         // 12: vasterline.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),        // 13: vasterline.v1.ListPathsResponse
-	(*PathMatrix)(nil),               // 14: vasterline.v1.PathMatrix
-	(*GetRoutesRequest)(nil),         // 15: vasterline.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),        // 16: vasterline.v1.GetRoutesResponse
-	(*ClassRoutes)(nil),              // 17: vasterline.v1.ClassRoutes
-	(*PlannedRoute)(nil),             // 18: vasterline.v1.PlannedRoute
-	(*RouteDetail)(nil),              // 19: vasterline.v1.RouteDetail
-	(*RouteHop)(nil),                 // 20: vasterline.v1.RouteHop
-	(*ExplainRouteRequest)(nil),      // 21: vasterline.v1.ExplainRouteRequest
-	(*ExplainRouteResponse)(nil),     // 22: vasterline.v1.ExplainRouteResponse
-	(*TraceRequest)(nil),             // 23: vasterline.v1.TraceRequest
-	(*TraceResponse)(nil),            // 24: vasterline.v1.TraceResponse
-	(*MatchedRule)(nil),              // 25: vasterline.v1.MatchedRule
-	(*TracedRoute)(nil),              // 26: vasterline.v1.TracedRoute
-	(*TraceHop)(nil),                 // 27: vasterline.v1.TraceHop
-	(*ListEventsRequest)(nil),        // 28: vasterline.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 29: vasterline.v1.ListEventsResponse
-	(*NetworkEvent)(nil),             // 30: vasterline.v1.NetworkEvent
-	nil,                              // 31: vasterline.v1.PathMatrix.UtilizationsEntry
-	(*timestamppb.Timestamp)(nil),    // 32: google.protobuf.Timestamp
+	(NetworkHealth_State)(0),         // 1: vasterline.v1.NetworkHealth.State
+	(PopStatus_State)(0),             // 2: vasterline.v1.PopStatus.State
+	(MemberStatus_State)(0),          // 3: vasterline.v1.MemberStatus.State
+	(TraceResponse_Outcome)(0),       // 4: vasterline.v1.TraceResponse.Outcome
+	(NetworkEvent_Kind)(0),           // 5: vasterline.v1.NetworkEvent.Kind
+	(*GetNetworkStatusRequest)(nil),  // 6: vasterline.v1.GetNetworkStatusRequest
+	(*GetNetworkStatusResponse)(nil), // 7: vasterline.v1.GetNetworkStatusResponse
+	(*NetworkHealth)(nil),            // 8: vasterline.v1.NetworkHealth
+	(*PathUtilization)(nil),          // 9: vasterline.v1.PathUtilization
+	(*PopStatus)(nil),                // 10: vasterline.v1.PopStatus
+	(*MemberStatus)(nil),             // 11: vasterline.v1.MemberStatus
+	(*PortStatus)(nil),               // 12: vasterline.v1.PortStatus
+	(*Utilization)(nil),              // 13: vasterline.v1.Utilization
+	(*DrainProgress)(nil),            // 14: vasterline.v1.DrainProgress
+	(*ListPathsRequest)(nil),         // 15: vasterline.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),        // 16: vasterline.v1.ListPathsResponse
+	(*PathMatrix)(nil),               // 17: vasterline.v1.PathMatrix
+	(*GetRoutesRequest)(nil),         // 18: vasterline.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),        // 19: vasterline.v1.GetRoutesResponse
+	(*ClassRoutes)(nil),              // 20: vasterline.v1.ClassRoutes
+	(*PlannedRoute)(nil),             // 21: vasterline.v1.PlannedRoute
+	(*RouteDetail)(nil),              // 22: vasterline.v1.RouteDetail
+	(*RouteHop)(nil),                 // 23: vasterline.v1.RouteHop
+	(*ExplainRouteRequest)(nil),      // 24: vasterline.v1.ExplainRouteRequest
+	(*ExplainRouteResponse)(nil),     // 25: vasterline.v1.ExplainRouteResponse
+	(*TraceRequest)(nil),             // 26: vasterline.v1.TraceRequest
+	(*TraceResponse)(nil),            // 27: vasterline.v1.TraceResponse
+	(*MatchedRule)(nil),              // 28: vasterline.v1.MatchedRule
+	(*TracedRoute)(nil),              // 29: vasterline.v1.TracedRoute
+	(*TraceHop)(nil),                 // 30: vasterline.v1.TraceHop
+	(*ListEventsRequest)(nil),        // 31: vasterline.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 32: vasterline.v1.ListEventsResponse
+	(*NetworkEvent)(nil),             // 33: vasterline.v1.NetworkEvent
+	nil,                              // 34: vasterline.v1.PathMatrix.UtilizationsEntry
+	(*SiteCounts)(nil),               // 35: vasterline.v1.SiteCounts
+	(*timestamppb.Timestamp)(nil),    // 36: google.protobuf.Timestamp
+	(*ListSiteStatusesRequest)(nil),  // 37: vasterline.v1.ListSiteStatusesRequest
+	(*ListIncidentsRequest)(nil),     // 38: vasterline.v1.ListIncidentsRequest
+	(*ListSiteStatusesResponse)(nil), // 39: vasterline.v1.ListSiteStatusesResponse
+	(*ListIncidentsResponse)(nil),    // 40: vasterline.v1.ListIncidentsResponse
 }
 var file_vasterline_v1_network_service_proto_depIdxs = []int32{
-	7,  // 0: vasterline.v1.GetNetworkStatusResponse.pops:type_name -> vasterline.v1.PopStatus
-	1,  // 1: vasterline.v1.PopStatus.state:type_name -> vasterline.v1.PopStatus.State
-	32, // 2: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
-	9,  // 3: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
-	11, // 4: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
-	8,  // 5: vasterline.v1.PopStatus.members:type_name -> vasterline.v1.MemberStatus
-	2,  // 6: vasterline.v1.MemberStatus.state:type_name -> vasterline.v1.MemberStatus.State
-	32, // 7: vasterline.v1.MemberStatus.report_time:type_name -> google.protobuf.Timestamp
-	11, // 8: vasterline.v1.MemberStatus.drain:type_name -> vasterline.v1.DrainProgress
-	10, // 9: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
-	10, // 10: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
-	11, // 11: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
-	14, // 12: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
-	31, // 13: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
-	17, // 14: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
-	18, // 15: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
-	19, // 16: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
-	19, // 17: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
-	19, // 18: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
-	20, // 19: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
-	0,  // 20: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
-	0,  // 21: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
-	17, // 22: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
-	19, // 23: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
-	19, // 24: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
-	23, // 25: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
-	3,  // 26: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
-	25, // 27: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
-	26, // 28: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
-	27, // 29: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
-	30, // 30: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
-	32, // 31: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
-	4,  // 32: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
-	10, // 33: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
-	5,  // 34: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
-	12, // 35: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
-	15, // 36: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
-	21, // 37: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
-	23, // 38: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
-	28, // 39: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
-	6,  // 40: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
-	13, // 41: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
-	16, // 42: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
-	22, // 43: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
-	24, // 44: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
-	29, // 45: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
-	40, // [40:46] is the sub-list for method output_type
-	34, // [34:40] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	10, // 0: vasterline.v1.GetNetworkStatusResponse.pops:type_name -> vasterline.v1.PopStatus
+	8,  // 1: vasterline.v1.GetNetworkStatusResponse.health:type_name -> vasterline.v1.NetworkHealth
+	35, // 2: vasterline.v1.GetNetworkStatusResponse.site_counts:type_name -> vasterline.v1.SiteCounts
+	9,  // 3: vasterline.v1.GetNetworkStatusResponse.fullest_path:type_name -> vasterline.v1.PathUtilization
+	1,  // 4: vasterline.v1.NetworkHealth.state:type_name -> vasterline.v1.NetworkHealth.State
+	13, // 5: vasterline.v1.PathUtilization.utilization:type_name -> vasterline.v1.Utilization
+	2,  // 6: vasterline.v1.PopStatus.state:type_name -> vasterline.v1.PopStatus.State
+	36, // 7: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
+	12, // 8: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
+	14, // 9: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
+	11, // 10: vasterline.v1.PopStatus.members:type_name -> vasterline.v1.MemberStatus
+	3,  // 11: vasterline.v1.MemberStatus.state:type_name -> vasterline.v1.MemberStatus.State
+	36, // 12: vasterline.v1.MemberStatus.report_time:type_name -> google.protobuf.Timestamp
+	14, // 13: vasterline.v1.MemberStatus.drain:type_name -> vasterline.v1.DrainProgress
+	13, // 14: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
+	13, // 15: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
+	14, // 16: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
+	17, // 17: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
+	34, // 18: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
+	20, // 19: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
+	21, // 20: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
+	22, // 21: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
+	22, // 22: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
+	22, // 23: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
+	23, // 24: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
+	0,  // 25: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
+	0,  // 26: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
+	20, // 27: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
+	22, // 28: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
+	22, // 29: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
+	26, // 30: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
+	4,  // 31: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
+	28, // 32: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
+	29, // 33: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
+	30, // 34: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
+	36, // 35: vasterline.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	36, // 36: vasterline.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	33, // 37: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
+	36, // 38: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
+	5,  // 39: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
+	13, // 40: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
+	6,  // 41: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
+	15, // 42: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
+	18, // 43: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
+	24, // 44: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
+	26, // 45: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
+	31, // 46: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
+	37, // 47: vasterline.v1.NetworkService.ListSiteStatuses:input_type -> vasterline.v1.ListSiteStatusesRequest
+	38, // 48: vasterline.v1.NetworkService.ListIncidents:input_type -> vasterline.v1.ListIncidentsRequest
+	7,  // 49: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
+	16, // 50: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
+	19, // 51: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
+	25, // 52: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
+	27, // 53: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
+	32, // 54: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
+	39, // 55: vasterline.v1.NetworkService.ListSiteStatuses:output_type -> vasterline.v1.ListSiteStatusesResponse
+	40, // 56: vasterline.v1.NetworkService.ListIncidents:output_type -> vasterline.v1.ListIncidentsResponse
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_network_service_proto_init() }
@@ -2649,15 +2929,17 @@ func file_vasterline_v1_network_service_proto_init() {
 	if File_vasterline_v1_network_service_proto != nil {
 		return
 	}
-	file_vasterline_v1_network_service_proto_msgTypes[19].OneofWrappers = []any{}
-	file_vasterline_v1_network_service_proto_msgTypes[22].OneofWrappers = []any{}
+	file_vasterline_v1_incident_proto_init()
+	file_vasterline_v1_site_status_proto_init()
+	file_vasterline_v1_network_service_proto_msgTypes[21].OneofWrappers = []any{}
+	file_vasterline_v1_network_service_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_network_service_proto_rawDesc), len(file_vasterline_v1_network_service_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   27,
+			NumEnums:      6,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,8 @@ var largeResponseProcedures = []string{
 	vasterlinev1connect.ClusterServiceBackupProcedure,
 	vasterlinev1connect.NetworkServiceListPathsProcedure,
 	vasterlinev1connect.NetworkServiceGetRoutesProcedure,
+	vasterlinev1connect.NetworkServiceListIncidentsProcedure,
+	vasterlinev1connect.NetworkServiceListSiteStatusesProcedure,
 }
 
 // tier has its own resources, so no number of tenants can lock an administrator out. Watches have

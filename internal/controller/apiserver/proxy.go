@@ -7,9 +7,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 
 	"connectrpc.com/connect"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/network"
 	"vasterline.dev/vasterline/internal/controller/store"
 )
 
@@ -39,9 +42,20 @@ func (s *server) newLeaderProxy() http.Handler {
 		},
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if _, _, err := s.readState(request.Context(), operatorRoles); err != nil {
+		roles := operatorRoles
+		if slices.Contains(network.TenantProcedures, request.URL.Path) {
+			roles = readerRoles
+		}
+		_, token, err := s.readState(request.Context(), roles)
+		if err != nil {
 			writeError(writer, request, err)
-		} else if s.Store.Status().State == store.StateLeader {
+			return
+		}
+		if token.Role == vasterlinev1.Token_TENANT {
+			request = request.Clone(request.Context())
+			request.URL.Path, request.URL.RawPath = network.FormatTenantPrefix(token.Tenant)+request.URL.Path, ""
+		}
+		if s.Store.Status().State == store.StateLeader {
 			s.NetworkHandler.ServeHTTP(writer, request)
 		} else {
 			proxy.ServeHTTP(writer, request)

@@ -22,16 +22,8 @@ func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapsho
 }
 
 func buildMemberStatus(snapshot *planner.Snapshot, pop wire.PoPID, member *vasterlinev1.Member) *vasterlinev1.MemberStatus {
-	report, popReport := snapshot.MemberReports[pop][member.Index], snapshot.Reports[pop]
-	status := &vasterlinev1.MemberStatus{Index: member.Index, MaxPacketsPerSecond: member.MaxPacketsPerSecond}
-	switch {
-	case report.IsFresh() && report.MemberWeight > 0:
-		status.State = vasterlinev1.MemberStatus_ACTIVE
-	case report.IsFresh():
-		status.State = vasterlinev1.MemberStatus_STANDBY
-	case popReport.IsFresh() && wire.MemberSet(popReport.UnreachableMembers).Contains(wire.MemberIndex(member.Index)):
-		status.State = vasterlinev1.MemberStatus_DOWN
-	}
+	report := snapshot.MemberReports[pop][member.Index]
+	status := &vasterlinev1.MemberStatus{Index: member.Index, State: snapshot.GetMemberState(pop, member.Index), MaxPacketsPerSecond: member.MaxPacketsPerSecond}
 	if report.Report != nil {
 		status.ReportTime = timestamppb.New(report.ReceivedAt)
 	}

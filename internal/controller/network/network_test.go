@@ -13,6 +13,8 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/history/historytest"
+	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/controller/planner/plannertest"
 	"vasterline.dev/vasterline/internal/solver"
@@ -30,9 +32,11 @@ func callService[Request, Response any](t *testing.T, method func(context.Contex
 func runOnChain(t *testing.T, test func(*testing.T, *plannertest.Model, service)) {
 	synctest.Test(t, func(t *testing.T) {
 		model := plannertest.NewModel(t, solvertest.NewChain(3, 10e6, 100e6))
+		events := historytest.StartStore(t)
+		model.HandleEvent = events.AddEvent
 		model.ElectLeader("")
 		model.Run(2 * time.Second)
-		test(t, model, service{planner: model.Planner})
+		test(t, model, service{Planner: model.Planner, Monitor: &monitor.Monitor{}, History: events})
 	})
 }
 
@@ -153,7 +157,7 @@ func TestExplanationNamesTheCause(t *testing.T) {
 }
 
 func TestErrorsNameTheCause(t *testing.T) {
-	_, err := NewService(planner.New(planner.Options{}), Tracer{}).ListPaths(t.Context(), connect.NewRequest(&vasterlinev1.ListPathsRequest{}))
+	_, err := NewService(Sources{Planner: planner.New(planner.Options{})}).ListPaths(t.Context(), connect.NewRequest(&vasterlinev1.ListPathsRequest{}))
 	assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	runOnChain(t, func(t *testing.T, _ *plannertest.Model, s service) {
 		for expected, request := range map[string]*vasterlinev1.GetRoutesRequest{

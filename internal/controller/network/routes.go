@@ -18,6 +18,15 @@ var linkStates = [...]vasterlinev1.LinkState{
 	solver.PathUp:       vasterlinev1.LinkState_LINK_STATE_UP,
 }
 
+// getLinkStates returns what each solver.PathState means in snapshot.
+func getLinkStates(snapshot *planner.Snapshot) [len(linkStates)]vasterlinev1.LinkState {
+	states := linkStates
+	if !snapshot.HasReports() {
+		states[solver.PathDown] = vasterlinev1.LinkState_LINK_STATE_UNKNOWN
+	}
+	return states
+}
+
 // pairView is a snapshot and two of its PoP indexes.
 type pairView struct {
 	*planner.Snapshot
@@ -97,8 +106,8 @@ func buildRouteDetail(snapshot *planner.Snapshot, list wire.SegmentList) *vaster
 	if len(hops) == 0 {
 		return nil
 	}
-	detail := &vasterlinev1.RouteDetail{State: vasterlinev1.LinkState_LINK_STATE_UP}
-	totalMicros := 0.0
+	detail, states := &vasterlinev1.RouteDetail{}, getLinkStates(snapshot)
+	totalMicros, worstState := 0.0, solver.PathUp
 	for _, hop := range hops {
 		path := snapshot.Topology.Path(hop.From, hop.To, hop.Provider)
 		detail.Hops = append(detail.Hops, &vasterlinev1.RouteHop{
@@ -106,13 +115,13 @@ func buildRouteDetail(snapshot *planner.Snapshot, list wire.SegmentList) *vaster
 			To:                 snapshot.PoPs[hop.To].Name,
 			Provider:           snapshot.GetProviderName(hop.Provider),
 			DelayMs:            float64(path.DelayMicros) / 1e3,
-			State:              linkStates[path.State],
+			State:              states[path.State],
 			PlannedUtilization: hop.Utilization,
 		})
 		totalMicros += float64(path.DelayMicros)
-		detail.State = min(detail.State, linkStates[path.State])
+		worstState = min(worstState, path.State)
 	}
-	if detail.State != vasterlinev1.LinkState_LINK_STATE_DOWN {
+	if detail.State = states[worstState]; worstState != solver.PathDown {
 		detail.DelayMs = totalMicros / 1e3
 	}
 	return detail

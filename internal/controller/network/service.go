@@ -1,4 +1,4 @@
-// Package network implements the read-only NetworkService from the planner's snapshots.
+// Package network implements the read-only NetworkService from the planner, the monitor and the history.
 package network
 
 import (
@@ -11,23 +11,36 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
+	"vasterline.dev/vasterline/internal/controller/history"
+	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
 )
 
-type service struct {
+// Sources is what the service reads.
+type Sources struct {
 	Tracer
-	planner *planner.Planner
+	Planner *planner.Planner
+	Monitor *monitor.Monitor
+	History *history.Store
 }
 
-// NewService returns a handler that answers with CodeUnavailable unless p is planning. It does
-// not check access.
-func NewService(p *planner.Planner, tracer Tracer) vasterlinev1connect.NetworkServiceHandler {
-	return service{tracer, p}
-}
+type service Sources
+
+// NewService returns a handler that answers with CodeUnavailable unless the replica is planning. It
+// checks no token: a request is an operator's unless it comes through AddTenantRoutes.
+func NewService(sources Sources) vasterlinev1connect.NetworkServiceHandler { return service(sources) }
 
 func (s service) GetNetworkStatus(_ context.Context, request *connect.Request[vasterlinev1.GetNetworkStatusRequest],
 ) (*connect.Response[vasterlinev1.GetNetworkStatusResponse], error) {
-	return answerRequest(s, request, buildNetworkStatus)
+	response, err := answerRequest(s, request, buildNetworkStatus)
+	if err != nil {
+		return nil, err
+	}
+	response.Msg.Health = &vasterlinev1.NetworkHealth{Causes: []string{"the leader has just been elected"}}
+	if observation := s.Monitor.GetObservation(); observation != nil {
+		response.Msg.Health, response.Msg.SiteCounts = observation.Health, observation.SiteCounts
+	}
+	return response, nil
 }
 
 func (s service) ListPaths(_ context.Context, request *connect.Request[vasterlinev1.ListPathsRequest],
@@ -53,7 +66,7 @@ func (s service) ListEvents(_ context.Context, request *connect.Request[vasterli
 func answerRequest[Request, Response any](s service, request *connect.Request[Request],
 	build func(*planner.Snapshot, *Request) (*Response, error),
 ) (*connect.Response[Response], error) {
-	snapshot := s.planner.GetSnapshot()
+	snapshot := s.Planner.GetSnapshot()
 	if snapshot == nil {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("no controller leader has computed routes yet"))
 	}
@@ -64,17 +77,8 @@ func answerRequest[Request, Response any](s service, request *connect.Request[Re
 	return connect.NewResponse(response), nil
 }
 
-func (s service) filterEvents(snapshot *planner.Snapshot, request *vasterlinev1.ListEventsRequest) (*vasterlinev1.ListEventsResponse, error) {
-	if _, err := selectByName(snapshot.PoPs, "PoP", request.Pop); err != nil {
-		return nil, err
-	}
-	events := slices.DeleteFunc(slices.Clone(s.planner.ListEvents()), func(event *vasterlinev1.NetworkEvent) bool {
-		return event.Id <= request.AfterId || request.Pop != "" && !slices.Contains(event.Pops, request.Pop)
-	})
-	if request.Limit > 0 {
-		events = events[max(len(events)-int(request.Limit), 0):]
-	}
-	return &vasterlinev1.ListEventsResponse{Events: events}, nil
+func newNotFoundError(kind, name string) error {
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s %q does not exist", kind, name))
 }
 
 type namedObject interface{ GetName() string }
@@ -82,7 +86,7 @@ type namedObject interface{ GetName() string }
 func findByName[T namedObject](objects []T, kind, name string) (int, error) {
 	index := slices.IndexFunc(objects, func(object T) bool { return object.GetName() == name })
 	if index < 0 {
-		return 0, connect.NewError(connect.CodeNotFound, fmt.Errorf("%s %q does not exist", kind, name))
+		return 0, newNotFoundError(kind, name)
 	}
 	return index, nil
 }

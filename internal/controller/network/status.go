@@ -18,13 +18,16 @@ const drainNoticeTime = 1500 * time.Millisecond
 func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
 		Epoch: snapshot.Epoch.String(), Revision: snapshot.Version.Revision, PlannedRevision: snapshot.PlannedVersion.Revision,
-		PopCount: uint32(len(snapshot.PoPs)),
+		PopCount: uint32(len(snapshot.PoPs)), FullestPath: findFullestPath(snapshot),
 	}
 	for _, provider := range snapshot.Providers {
 		counts := snapshot.CountPaths(int(provider.Id))
 		response.PathCount += counts[solver.PathDown] + counts[solver.PathDegraded] + counts[solver.PathUp]
 		response.DegradedPathCount += counts[solver.PathDegraded]
 		response.UpPathCount += counts[solver.PathUp]
+	}
+	if !snapshot.HasReports() {
+		response.UnknownPathCount = response.PathCount
 	}
 	for index := range snapshot.PoPs {
 		status := buildPoPStatus(snapshot, index)
@@ -44,11 +47,30 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 	response.Pops, err = selectByName(response.Pops, "PoP", request.Pop)
 	if request.SiteId != 0 {
 		response.Pops = slices.DeleteFunc(response.Pops, func(status *vasterlinev1.PopStatus) bool {
-			return status.State == vasterlinev1.PopStatus_DOWN || status.State == vasterlinev1.PopStatus_HEADLESS ||
+			return status.State != vasterlinev1.PopStatus_UP && status.State != vasterlinev1.PopStatus_ISOLATED ||
 				!slices.Contains(snapshot.Reports[wire.PoPID(status.Id)].GetConnectedSites(), request.SiteId)
 		})
 	}
 	return response, err
+}
+
+func findFullestPath(snapshot *planner.Snapshot) (fullest *vasterlinev1.PathUtilization) {
+	topology, highestRatio := snapshot.Topology, 0.0
+	for from, pop := range topology.PoPs {
+		for _, load := range snapshot.Reports[pop.ID].GetPathLoads() {
+			to, found := topology.FindPoP(wire.PoPID(load.Peer))
+			if !found || pop.Headless || int(load.Provider) >= topology.ProviderCount {
+				continue
+			}
+			if capacityBps := topology.Path(from, to, int(load.Provider)).CapacityBps; capacityBps > 0 && float64(load.SentBps) > highestRatio*capacityBps {
+				highestRatio, fullest = float64(load.SentBps)/capacityBps, &vasterlinev1.PathUtilization{
+					From: snapshot.PoPs[from].Name, To: snapshot.PoPs[to].Name, Provider: snapshot.GetProviderName(int(load.Provider)),
+					Utilization: newUtilization(load.SentBps, capacityBps),
+				}
+			}
+		}
+	}
+	return fullest
 }
 
 func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStatus {
@@ -114,10 +136,8 @@ func newUtilization(rateBps uint64, capacityBps float64) *vasterlinev1.Utilizati
 	return &vasterlinev1.Utilization{RateMbps: float64(rateBps) / 1e6, CapacityMbps: capacityBps / 1e6}
 }
 
-// isKnownToBeDown needs a PoP that reports, because without one all of them look down.
 func isKnownToBeDown(snapshot *planner.Snapshot, index int) bool {
-	hasReporter := slices.ContainsFunc(snapshot.Topology.PoPs, func(pop solver.PoP) bool { return !pop.Headless })
-	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN && (hasReporter || !snapshot.PoPs[index].HasJoined())
+	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN
 }
 
 func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
@@ -164,10 +184,11 @@ func buildPathMatrices(snapshot *planner.Snapshot, request *vasterlinev1.ListPat
 func buildPathMatrix(snapshot *planner.Snapshot, provider *vasterlinev1.Provider) *vasterlinev1.PathMatrix {
 	topology := snapshot.Topology
 	matrix := &vasterlinev1.PathMatrix{Provider: provider.Name, Utilizations: map[uint32]*vasterlinev1.Utilization{}}
+	states := getLinkStates(snapshot)
 	for from, pop := range topology.PoPs {
 		for to := range topology.PoPs {
 			path := topology.Path(from, to, int(provider.Id))
-			matrix.States = append(matrix.States, uint32(linkStates[path.State]))
+			matrix.States = append(matrix.States, uint32(states[path.State]))
 			matrix.DelaysUs = append(matrix.DelaysUs, uint32(path.DelayMicros))
 		}
 		for _, load := range snapshot.Reports[pop.ID].GetPathLoads() {

@@ -31,9 +31,9 @@ type Tracer struct {
 func (t Tracer) Trace(ctx context.Context, request *connect.Request[vasterlinev1.TraceRequest],
 ) (*connect.Response[vasterlinev1.TraceResponse], error) {
 	state, flow := t.GetState(), request.Msg
-	site := state.FindObject(vasterlinev1.KindSite, flow.Site).GetSite()
-	if site == nil {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %q does not exist", flow.Site))
+	site, err := findSite(ctx, state, flow.Site)
+	if err != nil {
+		return nil, err
 	}
 	if err := completeFlow(flow, site); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -15,30 +14,21 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-const (
-	maxEvents = 4096
-	// maxExamples bounds the subjects that one event lists. A provider outage is one event.
-	maxExamples = 4
-)
+// maxExamples bounds the subjects that one event lists. A provider outage is one event.
+const maxExamples = 4
 
 // storeSnapshot makes a plan and its events visible. A nil snapshot ends the term.
 func (p *Planner) storeSnapshot(snapshot *Snapshot, events []*vasterlinev1.NetworkEvent) {
 	p.observeSnapshot(p.snapshot, snapshot) // Only this goroutine writes p.snapshot.
 	for _, event := range events {
 		p.options.Logger.Info("network event", "kind", event.Kind, "message", event.Message, "epoch", event.Epoch)
+		if event.Time = timestamppb.Now(); p.options.HandleEvent != nil {
+			p.options.HandleEvent(event)
+		}
 	}
-	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.snapshot = snapshot
-	for _, event := range events {
-		event.Id, event.Time = uint64(now.UnixMicro()), timestamppb.New(now)
-		if len(p.events) > 0 {
-			event.Id = max(event.Id, p.events[len(p.events)-1].Id+1)
-		}
-		p.events = append(p.events, event)
-	}
-	p.events = p.events[max(len(p.events)-maxEvents, 0):]
 }
 
 // reroute is a demand whose traffic left a route or took a new one.
@@ -88,6 +78,7 @@ var (
 		vasterlinev1.PopStatus_DOWN:     {vasterlinev1.NetworkEvent_FAILURE, "down"},
 		vasterlinev1.PopStatus_ISOLATED: {vasterlinev1.NetworkEvent_FAILURE, "unreachable from all peers"},
 		vasterlinev1.PopStatus_HEADLESS: {vasterlinev1.NetworkEvent_DEGRADATION, "reachable but not reporting"},
+		vasterlinev1.PopStatus_UNKNOWN:  {vasterlinev1.NetworkEvent_DEGRADATION, "not reporting"},
 		vasterlinev1.PopStatus_UP:       {vasterlinev1.NetworkEvent_RECOVERY, "up"},
 	}
 	linkChanges = map[solver.PathState]change{
@@ -155,6 +146,7 @@ func (b *eventBuilder) comparePoP(index int) {
 		b.compareDrain("port", oldPort.Drained, newPort.Drained, provider.Name, index)
 		b.compareCapacity("port", min(oldPort.InboundBps, oldPort.OutboundBps), min(newPort.InboundBps, newPort.OutboundBps), provider.Name, index)
 		switch wasUp, isUp := b.before.IsPortUp(index, id), b.after.IsPortUp(index, id); {
+		case !b.before.HasReports() || !b.after.HasReports():
 		case wasUp && isUp:
 			b.comparePaths(index, provider)
 		case wasUp:

@@ -61,7 +61,12 @@ func (m *metrics) observeSnapshot(previous, snapshot *Snapshot) {
 		m.popCount.WithLabelValues(strings.ToLower(state.String())).Set(popCounts[state])
 	}
 	for _, provider := range snapshot.Providers {
-		for state, count := range snapshot.CountPaths(int(provider.Id)) {
+		counts, unknownCount := snapshot.CountPaths(int(provider.Id)), uint32(0)
+		if !snapshot.HasReports() {
+			counts[solver.PathDown], unknownCount = 0, counts[solver.PathDown]
+		}
+		m.pathCount.WithLabelValues(provider.Name, "unknown").Set(float64(unknownCount))
+		for state, count := range counts {
 			m.pathCount.WithLabelValues(provider.Name, linkChanges[solver.PathState(state)].text).Set(float64(count))
 		}
 	}

@@ -18,6 +18,8 @@ type Options struct {
 	Logger *slog.Logger
 	// EpochLog is the path of an optional file to which each epoch is appended before it is published.
 	EpochLog string
+	// HandleEvent is optional, and must not block.
+	HandleEvent func(*vasterlinev1.NetworkEvent)
 }
 
 // Planner collects input on every replica, and plans while Run is active. Its methods are safe
@@ -35,7 +37,6 @@ type Planner struct {
 	memberReports map[wire.PoPID]MemberReports
 	installed     map[wire.PoPID]*route.Table
 	snapshot      *Snapshot
-	events        []*vasterlinev1.NetworkEvent
 	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
 	replacedVersions []replacedVersion
 }
@@ -140,11 +141,4 @@ func (p *Planner) GetSnapshot() *Snapshot {
 		snapshot.SettledVersion = p.replacedVersions[0].Version
 	}
 	return &snapshot
-}
-
-// ListEvents returns the retained events, oldest first. The caller must not change them.
-func (p *Planner) ListEvents() []*vasterlinev1.NetworkEvent {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.events
 }

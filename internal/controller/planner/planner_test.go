@@ -103,6 +103,7 @@ func TestProviderOutageIsRepairedWithinOneSecondAndThreeEpochs(t *testing.T) {
 			vasterline_planner_pops{state="down"} 0
 			vasterline_planner_pops{state="headless"} 0
 			vasterline_planner_pops{state="isolated"} 0
+			vasterline_planner_pops{state="unknown"} 0
 			vasterline_planner_pops{state="up"} 10
 		`), "vasterline_planner_pops"))
 	})

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -55,10 +56,30 @@ func (s *Snapshot) GetPoPState(index int) vasterlinev1.PopStatus_State {
 		return vasterlinev1.PopStatus_HEADLESS
 	case isReachable:
 		return vasterlinev1.PopStatus_UP
+	case isHeadless && !s.HasReports() && s.PoPs[index].HasJoined():
+		return vasterlinev1.PopStatus_UNKNOWN
 	case isHeadless:
 		return vasterlinev1.PopStatus_DOWN
 	}
 	return vasterlinev1.PopStatus_ISOLATED
+}
+
+// HasReports is false if no PoP reports. Topology then has every path down, although its state is unknown.
+func (s *Snapshot) HasReports() bool {
+	return slices.ContainsFunc(s.Topology.PoPs, func(pop solver.PoP) bool { return !pop.Headless })
+}
+
+// GetMemberState returns the state of the member at index of a PoP.
+func (s *Snapshot) GetMemberState(pop wire.PoPID, index uint32) vasterlinev1.MemberStatus_State {
+	switch report, popReport := s.MemberReports[pop][index], s.Reports[pop]; {
+	case report.IsFresh() && report.MemberWeight > 0:
+		return vasterlinev1.MemberStatus_ACTIVE
+	case report.IsFresh():
+		return vasterlinev1.MemberStatus_STANDBY
+	case popReport.IsFresh() && wire.MemberSet(popReport.UnreachableMembers).Contains(wire.MemberIndex(index)):
+		return vasterlinev1.MemberStatus_DOWN
+	}
+	return vasterlinev1.MemberStatus_UNKNOWN
 }
 
 // IsPortUp reports whether any path from a port of the PoP at index works.

@@ -54,3 +54,14 @@ const bodyStyle = getComputedStyle(document.body);
 export function getColor(name) {
   return bodyStyle.getPropertyValue(`--${name}`);
 }
+
+/** @param {(Node | string)[]} cells */
+export function createRow(cells) {
+  return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+}
+
+/** @param {string[]} headings @param {(Node | string)[][]} rows */
+export function createTable(headings, rows) {
+  const header = createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)));
+  return createElement("table", "", header, ...rows.map(createRow));
+}

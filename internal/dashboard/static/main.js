@@ -1,17 +1,19 @@
 // Connects the API to the panels.
 
-import { callMethod } from "./api.js";
+import { ApiError, callMethod } from "./api.js";
 import { config, followConfig } from "./config.js";
 import { handleButtons } from "./dom.js";
 import { refreshEvents } from "./events.js";
+import { refreshIncidents } from "./incidents.js";
 import { setMapPops } from "./map.js";
 import { setMatrix } from "./matrix.js";
-import { startPolling } from "./poll.js";
+import { renderMembers } from "./members.js";
+import { setReplicas, startPolling } from "./poll.js";
 import { refreshRoutes } from "./routes.js";
 import { renderTabs, updateSelection } from "./selection.js";
 import { openSession } from "./session.js";
-import { invalidateSites, refreshSites, selectSite } from "./sites.js";
-import { renderReplicas, renderRollout, renderSummary } from "./status.js";
+import { refreshSites } from "./sites.js";
+import { renderHealth, renderReplicas, renderRollout, renderSummary } from "./status.js";
 import { renderPathUtilization, renderPortUtilization } from "./utilization.js";
 
 /** @type {PopStatus[]} */
@@ -20,7 +22,9 @@ let pops = [];
 async function refreshStatus() {
   const status = await callMethod("NetworkService/GetNetworkStatus");
   pops = status.pops ?? [];
-  renderSummary(status, config.site.size);
+  renderHealth(status);
+  renderSummary(status);
+  renderMembers(pops);
   renderRollout(status);
   renderPortUtilization(pops);
   setMapPops(pops);
@@ -37,18 +41,35 @@ async function refreshPaths() {
   renderPathUtilization(paths);
 }
 
+async function refreshReplicas() {
+  const cluster = await callMethod("ClusterService/GetStatus");
+  renderReplicas(cluster);
+  setReplicas(cluster);
+}
+
+/** Returns a poll that hides the operator's panels, and stops, once the token is refused. @param {() => Promise<void>} refresh */
+function restrictToOperator(refresh) {
+  return async () => {
+    if (document.body.classList.contains("tenant")) return;
+    await refresh().catch((error) => {
+      if (!(error instanceof ApiError && error.code === "permission_denied")) throw error;
+      document.body.classList.add("tenant");
+    });
+  };
+}
+
 if (openSession()) {
-  const wakeStatus = startPolling(1000, refreshStatus);
-  const wakePaths = startPolling(2000, refreshPaths);
-  const wakeSites = startPolling(1000, refreshSites);
+  const wakers = [
+    startPolling(1000, restrictToOperator(refreshStatus)),
+    startPolling(2000, restrictToOperator(refreshPaths)),
+    startPolling(2000, refreshSites),
+    startPolling(2000, refreshIncidents),
+  ];
   const wakePanels = () => {
-    wakeStatus();
-    wakePaths();
-    wakeSites();
+    for (const wake of wakers) wake();
   };
   let hasConfig = false;
   const handleConfigChange = () => {
-    invalidateSites();
     // Later changes wait for the next poll, because there can be thousands each second.
     if (!hasConfig) wakePanels();
     hasConfig = true;
@@ -56,12 +77,8 @@ if (openSession()) {
   // A stream that resumes sends nothing until the next change, so its error could not be cleared.
   // The other polls report the same causes.
   startPolling(2000, () => followConfig(handleConfigChange).catch(console.debug));
-  startPolling(1000, refreshEvents);
-  startPolling(2000, async () => renderReplicas(await callMethod("ClusterService/GetStatus")));
+  startPolling(1000, restrictToOperator(refreshEvents));
+  startPolling(2000, restrictToOperator(refreshReplicas));
   addEventListener("hashchange", wakePanels);
   handleButtons("#providers", (provider) => updateSelection({ provider }));
-  handleButtons("#sites", (name) => {
-    selectSite(name);
-    wakeSites();
-  });
 }

@@ -160,6 +160,7 @@ function drawRoute(context, route, index) {
 /** @param {PopStatus} pop */
 function classifyPop(pop) {
   if (!pop.state || pop.state === "ISOLATED") return "down";
+  if (pop.state === "UNKNOWN") return "muted";
   if (pop.drain) return "drained";
   return pop.state === "UP" && pop.ports?.every((port) => port.up) ? "up" : "degraded";
 }

@@ -5,7 +5,7 @@ import { formatCount, formatDelay, formatPercent, formatRate } from "./format.js
 import { renderTabs, updateSelection } from "./selection.js";
 import { computeFraction, UTILIZATION_LIMIT } from "./utilization.js";
 
-const STATE_NAMES = ["down", "degraded", "up"];
+const STATE_NAMES = ["down", "degraded", "up", "unknown"];
 const MARGIN = 34;
 const LABEL_HEIGHT = 12;
 /** The gradient of `.scale` in style.css. */
@@ -53,10 +53,11 @@ function drawMatrix() {
     (maximum, delay, index) => (matrix.states[index] ? Math.max(maximum, delay) : maximum),
     1,
   );
-  const [down, degraded, overloaded] = ["down", "degraded", "overloaded"].map(getColor);
+  const [down, degraded, overloaded, muted] = ["down", "degraded", "overloaded", "muted"].map(getColor);
   /** @param {number} index */
   const chooseColor = (index) => {
     const load = computeFraction(matrix.utilizations[index]) / UTILIZATION_LIMIT;
+    if (STATE_NAMES[matrix.states[index]] === "unknown") return muted;
     if (STATE_NAMES[matrix.states[index]] !== "up") return matrix.states[index] ? degraded : down;
     return load > 1
       ? overloaded
@@ -114,7 +115,7 @@ function renderDetail() {
   if (path) {
     const [state, utilization] = [matrix.states[path.index], matrix.utilizations[path.index]];
     text = `${path.from} → ${path.to} on ${matrix.provider}: ${STATE_NAMES[state]}`;
-    if (state) text += `, ${formatDelay(matrix.delays_us[path.index] / 1000)}`;
+    if (state && STATE_NAMES[state] !== "unknown") text += `, ${formatDelay(matrix.delays_us[path.index] / 1000)}`;
     if (utilization) text += `, ${formatPercent(computeFraction(utilization))} of ${formatRate(utilization.capacity_mbps)}`;
   }
   getElement("#matrix-detail").textContent = text;

@@ -1,9 +1,19 @@
 import { ApiError } from "./api.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatDuration } from "./format.js";
 import { closeSession } from "./session.js";
 
 /** The last error of each failing poll. @type {Map<unknown, string>} */
 const errors = new Map();
+/** When each poll last succeeded. @type {Map<unknown, number>} */
+const successTimes = new Map();
+/** @type {ClusterStatus["replicas"]} */
+let otherReplicas = [];
+
+/** Sets the replicas that the banner offers. @param {ClusterStatus} cluster */
+export function setReplicas(cluster) {
+  otherReplicas = cluster.replicas.filter(({ name }) => name !== cluster.replica);
+}
 
 /**
  * Calls refresh while the tab is visible. Calls never overlap, so a slow controller gets fewer requests.
@@ -31,10 +41,24 @@ async function runRefresh(refresh) {
   try {
     await refresh();
     errors.delete(refresh);
+    successTimes.set(refresh, Date.now());
   } catch (error) {
-    if (error instanceof ApiError && ["unauthenticated", "permission_denied"].includes(error.code)) closeSession(error.message);
+    const code = error instanceof ApiError ? error.code : "";
+    if (code === "unauthenticated") closeSession("This token is wrong, has expired or was deleted.");
+    if (code === "permission_denied")
+      closeSession("This token cannot open the dashboard. Use a read-only, admin or tenant token.");
     errors.set(refresh, /** @type {Error} */ (error).message);
   }
   getElement("#errors").hidden = errors.size === 0;
-  getElement("#errors").textContent = errors.size ? `The data below is stale: ${[...new Set(errors.values())].join("; ")}` : "";
+  updateChildren("#errors", errors.size ? createBanner() : []);
+}
+
+function createBanner() {
+  const oldest = Math.min(...[...errors.keys()].map((refresh) => successTimes.get(refresh) ?? performance.timeOrigin));
+  const causes = [...new Set(errors.values())].join("; ");
+  const text = `The data below has been stale for ${formatDuration((Date.now() - oldest) / 1000)}: ${causes}.`;
+  const links = otherReplicas.map(({ name, api_address }) =>
+    Object.assign(createElement("a", "", name), { href: `https://${api_address}/${location.hash}` }),
+  );
+  return [createElement("span", "", text, links.length ? " Other replicas:" : ""), ...links];
 }

@@ -65,6 +65,7 @@ function listRoutes({ routes = [], backups = [] }) {
 
 /** @param {RouteDetail} route */
 function createDelay({ state, delay_ms }) {
+  if (state === "LINK_STATE_UNKNOWN") return createElement("b", "unknown", "unknown");
   if (state === "LINK_STATE_UP") return createElement("b", "", formatDelay(delay_ms));
   return state ? createElement("b", "degraded", `${formatDelay(delay_ms)}, degraded`) : createElement("b", "down", "down");
 }

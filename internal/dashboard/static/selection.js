@@ -1,8 +1,9 @@
 // The user's choices. They are stored in the URL fragment, so a link reproduces the view.
 
-import { createButton, updateChildren } from "./dom.js";
+import { createButton, getElement, updateChildren } from "./dom.js";
 
-/** @typedef {"ingress" | "egress" | "class" | "provider" | "measure" | "token"} Key */
+/** @typedef {"ingress" | "egress" | "class" | "provider" | "measure" | "token" | "site" | "filter" | IncidentKey} Key */
+/** @typedef {"sites" | "tenant" | "pop" | "since" | "until"} IncidentKey */
 
 const readFragment = () => new URLSearchParams(location.hash.slice(1));
 
@@ -21,6 +22,22 @@ export function updateSelection(changes) {
   const entries = Object.entries({ ...Object.fromEntries(readFragment()), ...changes }).filter(([, value]) => value);
   history.replaceState(null, "", `#${new URLSearchParams(entries)}`);
   dispatchEvent(new Event("hashchange"));
+}
+
+/** Keeps an input and a key equal. The URL has times in UTC, and the input in local time. @param {string} selector @param {Key} key */
+export function bindInput(selector, key) {
+  const input = /** @type {HTMLInputElement} */ (getElement(selector));
+  const isTime = input.type === "datetime-local";
+  const readValue = () => (isTime ? (new Date(input.value).toJSON() ?? "") : input.value);
+  const showSelection = () => {
+    if (readValue() === getSelected(key)) return;
+    const date = new Date(getSelected(key));
+    if (isTime) input.valueAsNumber = date.getTime() - date.getTimezoneOffset() * 60_000;
+    else input.value = getSelected(key);
+  };
+  showSelection();
+  addEventListener("hashchange", showSelection);
+  input.addEventListener("input", () => updateSelection({ [key]: readValue() }));
 }
 
 /** Returns the selected option. @param {string} selector @param {Key} key @param {string[]} options */

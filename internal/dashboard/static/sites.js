@@ -1,54 +1,72 @@
-// The site table. It shows only the first matches of the filter, whatever the number of sites.
+// The site table and the selected site. The table shows only the first matches, whatever the number of sites.
 
 import { callMethod } from "./api.js";
 import { config } from "./config.js";
-import { createButton, createElement, getElement, updateChildren } from "./dom.js";
-import { formatCount } from "./format.js";
+import { createButton, createElement, createRow, createTable, getElement, handleButtons, updateChildren } from "./dom.js";
+import { formatCount, formatDelay, formatPercent, formatRate, formatState } from "./format.js";
+import { bindInput, getSelected, updateSelection } from "./selection.js";
 
 const MAX_ROW_COUNT = 100;
 const MAX_PREFIX_COUNT = 3;
-const filter = /** @type {HTMLInputElement} */ (getElement("#site-filter"));
-let isTableCurrent = false;
-let selectedName = "";
+/** The live PoP of the selected site, or else its primary. */
+let selectedPop = "";
 
-filter.addEventListener("input", renderTable);
-
-export function invalidateSites() {
-  isTableCurrent = false;
-}
-
-/** @param {string} name */
-export function selectSite(name) {
-  selectedName = name;
-}
+bindInput("#site-filter", "filter");
+handleButtons("#sites", (site) => updateSelection({ site }));
+handleButtons("#site-detail", (action) => {
+  if (action === "Incidents") updateSelection({ sites: getSelected("site") });
+  else updateSelection(action === "Routes from" ? { ingress: selectedPop } : { egress: selectedPop });
+  getElement(action === "Incidents" ? "#incidents" : "#routes").scrollIntoView({ block: "center" });
+});
 
 export async function refreshSites() {
-  if (!isTableCurrent) renderTable();
-  const site = config.site.get(selectedName);
-  getElement("#site-detail").textContent = site ? await describeSessions(site) : "Click a site to see its sessions.";
+  const request = { search: getSelected("filter"), limit: MAX_ROW_COUNT };
+  const { sites = [], match_count } = await callMethod("NetworkService/ListSiteStatuses", request);
+  updateChildren("#sites", sites.map(createSiteRow));
+  getElement("#site-count").textContent = `Showing ${sites.length} of ${formatCount(match_count)}`;
+
+  const name = getSelected("site");
+  let site = sites.find((listed) => listed.name === name);
+  if (!site && config.site.has(name)) site = (await callMethod("NetworkService/ListSiteStatuses", { sites: [name] })).sites?.[0];
+  selectedPop = site?.live_pop ?? config.site.get(name)?.pops?.[0] ?? "";
+  updateChildren("#site-detail", site ? createDetail(site) : [createElement("p", "muted", "Click a site.")]);
 }
 
-/** @param {Site} site */
-async function describeSessions(site) {
-  const { pops = [] } = await callMethod("NetworkService/GetNetworkStatus", { site_id: site.id });
-  return `${site.name} is connected to ${pops.map((pop) => pop.name).join(" and ") || "no reporting PoP"}.`;
-}
+/** @param {string} state */
+const createState = (state) => createElement("span", `dot ${state.toLowerCase()}`, formatState(state));
 
-function renderTable() {
-  const query = filter.value.trim().toLowerCase();
-  const matches = [...config.site.values()].filter((site) =>
-    `${site.name} ${site.tenant} ${site.pops ?? ""} ${site.prefixes ?? ""}`.toLowerCase().includes(query),
-  );
-  const rows = matches.sort((left, right) => (left.name < right.name ? -1 : 1)).slice(0, MAX_ROW_COUNT);
-  updateChildren("#sites", rows.map(createRow));
-  getElement("#site-count").textContent = `Showing ${rows.length} of ${formatCount(matches.length)}`;
-  isTableCurrent = true;
-}
-
-/** @param {Site} site */
-function createRow({ name, tenant, identity, pops = [], prefixes = [] }) {
+/** @param {SiteStatus} site */
+function createSiteRow({ name, tenant, state, live_pop = "", uplinks = [] }) {
+  const { pops = [], prefixes = [] } = config.site.get(name) ?? {};
   const omittedCount = prefixes.length - MAX_PREFIX_COUNT;
   const prefixText = prefixes.slice(0, MAX_PREFIX_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
-  const cells = [createButton("link", name), tenant, pops.join(", "), identity ? "joined" : "not joined", prefixText];
-  return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+  const uplinkStates = createElement("span", "states", ...uplinks.map((uplink) => createState(uplink.state)));
+  return createRow([createButton("link", name), tenant, createState(state), live_pop, pops.join(", "), uplinkStates, prefixText]);
+}
+
+/** @param {SiteStatus} site */
+function createDetail({ name, cause = "", connected_pops = [], uplinks = [], classes = [] }) {
+  const uplinkRows = uplinks.map((uplink) => [
+    `edge ${uplink.edge ?? 0}, ${uplink.index ?? 0}`,
+    createState(uplink.state),
+    formatPercent(uplink.loss_ratio),
+    formatDelay(uplink.round_trip_ms),
+    formatDelay(uplink.jitter_ms),
+  ]);
+  const classRows = classes.map((status) => [
+    status.class,
+    formatRate(status.sent_mbps),
+    formatRate(status.received_mbps),
+    formatPercent(status.loss_ratio),
+    formatDelay(status.delay_ms),
+    formatDelay(status.jitter_ms),
+  ]);
+  const actions = [createButton("", "Incidents"), createButton("operator", "Routes from"), createButton("operator", "Routes to")];
+  return [
+    createElement("p", "", `${name} is connected to ${connected_pops.join(" and ") || "no reporting PoP"}.`),
+    createElement("p", "degraded", cause),
+    createElement("div", "tabs", ...actions),
+    ...(uplinks.length ? [createTable(["Uplink", "State", "Loss", "Round trip", "Jitter"], uplinkRows)] : []),
+    ...(classes.length ? [createTable(["Class", "Sent", "Received", "Loss", "Delay", "Jitter"], classRows)] : []),
+  ];
 }

@@ -1,8 +1,9 @@
 // The summary tiles, the replicas and the rollout panel.
 
 import { createElement, updateChildren } from "./dom.js";
-import { formatCount, formatPercent, formatRate, formatRatio } from "./format.js";
-import { createMeter, listPortLoads, UTILIZATION_LIMIT } from "./utilization.js";
+import { formatCount, formatPercent, formatRate, formatRatio, formatState } from "./format.js";
+import { describeDrain, listWarnings } from "./members.js";
+import { computeFraction, createMeter, listPortLoads, UTILIZATION_LIMIT } from "./utilization.js";
 
 /** The other PoPs' figures are from their last report. @param {PopStatus} pop */
 const isReporting = (pop) => pop.state === "UP" || pop.state === "ISOLATED";
@@ -17,8 +18,35 @@ function createTile(label, value, detail, className = "") {
   return createElement("div", "panel", ...lines);
 }
 
-/** @param {NetworkStatus} status @param {number} siteCount */
-export function renderSummary(status, siteCount) {
+/** @param {NetworkStatus} status */
+export function renderHealth({ health: { state, causes = [] } = {}, pops = [] }) {
+  updateChildren("#health", [
+    createElement("strong", `dot ${formatState(state)}`, `State: ${formatState(state)}`),
+    ...causes.map((cause) => createElement("p", "", cause)),
+    ...pops.flatMap(listWarnings).map((warning) => createElement("p", "degraded", warning)),
+  ]);
+}
+
+/** @param {string} label @param {number} fraction @param {string} detail */
+function createLoadTile(label, fraction, detail) {
+  return createTile(label, formatPercent(fraction), detail, fraction > UTILIZATION_LIMIT ? "overloaded" : "");
+}
+
+/** @param {NetworkStatus["site_counts"]} counts */
+function createSiteTile({ up = 0, degraded = 0, down = 0, unknown = 0, not_joined = 0 } = {}) {
+  const others = Object.entries({ down, degraded, unknown, not_joined }).filter(([, count]) => count);
+  const detail = others.map(([state, count]) => `${formatCount(count)} ${formatState(state)}`).join(", ") || "none down";
+  const className = down ? "down" : degraded ? "degraded" : unknown ? "unknown" : "up";
+  return createTile(
+    "Sites connected",
+    formatRatio(up + degraded, up + degraded + down + unknown + not_joined),
+    detail,
+    className,
+  );
+}
+
+/** @param {NetworkStatus} status */
+export function renderSummary({ unknown_path_count, fullest_path: path, ...status }) {
   const { pops = [], path_count = 0, up_path_count = 0, degraded_path_count = 0 } = status;
   /** @param {(pop: PopStatus) => number | string | undefined} getValue */
   const sumReports = (getValue) => pops.filter(isReporting).reduce((sum, pop) => sum + Number(getValue(pop) ?? 0), 0);
@@ -28,18 +56,22 @@ export function renderSummary(status, siteCount) {
   const popDetail = `${pops.filter((pop) => pop.state === "HEADLESS").length} headless, ${pops.filter((pop) => pop.drain).length} drained`;
   const pathDetail = `${formatCount(degraded_path_count)} degraded, ${formatCount(path_count - up_path_count - degraded_path_count)} down`;
   const packetRate = formatCount(sumReports((pop) => pop.customer_packets_per_second));
+  const createCountTile = (label = "", count = 0, total = 0, detail = "") =>
+    unknown_path_count
+      ? createTile(label, "unknown", "no PoP reports", "unknown")
+      : createTile(label, formatRatio(count, total), detail, count === total ? "up" : "degraded");
   updateChildren("#summary", [
-    createTile("PoPs up", formatRatio(upCount, pops.length), popDetail, upCount === pops.length ? "up" : "degraded"),
-    createTile("Paths up", formatRatio(up_path_count, path_count), pathDetail, up_path_count === path_count ? "up" : "degraded"),
+    createCountTile("PoPs up", upCount, pops.length, popDetail),
+    createCountTile("Paths up", up_path_count, path_count, pathDetail),
     createTile("Traffic, summed over hops", formatRate(rateMbps), `${packetRate} customer packets/s`),
-    createTile(
-      "Busiest port",
-      formatPercent(busiest.fraction),
-      busiest.label,
-      busiest.fraction > UTILIZATION_LIMIT ? "overloaded" : "",
+    createLoadTile("Busiest port", busiest.fraction, busiest.label),
+    createLoadTile(
+      "Fullest path",
+      computeFraction(path?.utilization),
+      path ? `${path.from} → ${path.to} · ${path.provider}` : "no traffic",
     ),
     createTile("Epoch", status.epoch, `${formatRatio(status.current_epoch_pop_count, pops.length)} PoPs current`),
-    createTile("Sites", formatCount(siteCount), `${formatCount(sumReports((pop) => pop.connected_site_count))} sessions`),
+    createSiteTile(status.site_counts),
   ]);
 }
 
@@ -63,7 +95,8 @@ export function renderRollout({ pops = [], ...status }) {
   const cells = pops
     .toSorted((left, right) => left.name.localeCompare(right.name))
     .map((pop) => {
-      const className = !isReporting(pop) ? "down" : pop.has_current_epoch && pop.has_current_revision ? "up" : "degraded";
+      const isCurrent = pop.has_current_epoch && pop.has_current_revision;
+      const className = !pop.state ? "down" : !isReporting(pop) ? "unknown" : isCurrent ? "up" : "degraded";
       return Object.assign(createElement("span", className, pop.name), { title: describePop(pop) });
     });
   updateChildren("#pops", cells);
@@ -71,11 +104,10 @@ export function renderRollout({ pops = [], ...status }) {
 
 /** @param {PopStatus} pop */
 export function describePop(pop) {
-  /** @param {DrainProgress} [drain] */
-  const describeDrain = (drain) => (!drain ? "" : drain.safe_to_stop ? ", drained and safe to stop" : ", draining");
+  const failedState = pop.state === "UNKNOWN" ? "unknown" : "down";
   return [
     `${pop.name}: ${(pop.state ?? "DOWN").toLowerCase()}${describeDrain(pop.drain)}`,
     `last report: epoch ${pop.epoch ?? "none"}, revision ${pop.revision ?? "none"}, ${pop.connected_site_count ?? 0} sites`,
-    ...(pop.ports ?? []).map((port) => `port ${port.provider}: ${port.up ? "up" : "down"}${describeDrain(port.drain)}`),
+    ...(pop.ports ?? []).map((port) => `port ${port.provider}: ${port.up ? "up" : failedState}${describeDrain(port.drain)}`),
   ].join("\n");
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/monitor"
 	networkservice "vasterline.dev/vasterline/internal/controller/network"
 )
 
@@ -26,7 +27,7 @@ func (b *backbone) setDrained(index int, isDrained bool) {
 
 func (b *backbone) getPoPStatus(index int) *v1.PopStatus {
 	request := connect.NewRequest(&v1.GetNetworkStatusRequest{Pop: b.pops[index].object.GetName()})
-	response, err := networkservice.NewService(b.planner, networkservice.Tracer{}).GetNetworkStatus(b.t.Context(), request)
+	response, err := networkservice.NewService(networkservice.Sources{Planner: b.planner, Monitor: &monitor.Monitor{}}).GetNetworkStatus(b.t.Context(), request)
 	require.NoError(b.t, err)
 	return response.Msg.GetPops()[0]
 }

@@ -106,8 +106,11 @@ type Report struct {
 	// Bit i is set when the sender does not reach member i.
 	UnreachableMembers uint32          `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
 	StrandedSites      []*StrandedSite `protobuf:"bytes,24,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sites whose state has changed, and each other site every 5 s. Routes do not depend on them.
+	Sites         []*SiteReport `protobuf:"bytes,25,rep,name=sites,proto3" json:"sites,omitempty"`
+	LossyPaths    []*LossyPath  `protobuf:"bytes,26,rep,name=lossy_paths,json=lossyPaths,proto3" json:"lossy_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -259,6 +262,337 @@ func (x *Report) GetStrandedSites() []*StrandedSite {
 	return nil
 }
 
+func (x *Report) GetSites() []*SiteReport {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Report) GetLossyPaths() []*LossyPath {
+	if x != nil {
+		return x.LossyPaths
+	}
+	return nil
+}
+
+// SiteReport describes a site that has a session with the sender.
+type SiteReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	// The site has sent a customer packet to this member in the last 2 s.
+	IsSending bool `protobuf:"varint,2,opt,name=is_sending,json=isSending,proto3" json:"is_sending,omitempty"`
+	// Empty for a WireGuard router.
+	Uplinks       []*UplinkReport `protobuf:"bytes,3,rep,name=uplinks,proto3" json:"uplinks,omitempty"`
+	Classes       []*ClassTraffic `protobuf:"bytes,4,rep,name=classes,proto3" json:"classes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteReport) Reset() {
+	*x = SiteReport{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteReport) ProtoMessage() {}
+
+func (x *SiteReport) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteReport.ProtoReflect.Descriptor instead.
+func (*SiteReport) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SiteReport) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *SiteReport) GetIsSending() bool {
+	if x != nil {
+		return x.IsSending
+	}
+	return false
+}
+
+func (x *SiteReport) GetUplinks() []*UplinkReport {
+	if x != nil {
+		return x.Uplinks
+	}
+	return nil
+}
+
+func (x *SiteReport) GetClasses() []*ClassTraffic {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+// UplinkReport describes the link between the sender and one uplink of an edge.
+type UplinkReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Edge   uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Uplink uint32                 `protobuf:"varint,2,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// Degraded means lossy.
+	State PathState `protobuf:"varint,3,opt,name=state,proto3,enum=vasterline.control.v1.PathState" json:"state,omitempty"`
+	// Of the worse direction.
+	LossRatio   float32 `protobuf:"fixed32,4,opt,name=loss_ratio,json=lossRatio,proto3" json:"loss_ratio,omitempty"`
+	RoundTripUs uint32  `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	JitterUs    uint32  `protobuf:"varint,6,opt,name=jitter_us,json=jitterUs,proto3" json:"jitter_us,omitempty"`
+	// The site's calls are delivered on this uplink.
+	IsPreferred   bool `protobuf:"varint,7,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UplinkReport) Reset() {
+	*x = UplinkReport{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkReport) ProtoMessage() {}
+
+func (x *UplinkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkReport.ProtoReflect.Descriptor instead.
+func (*UplinkReport) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UplinkReport) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
+func (x *UplinkReport) GetUplink() uint32 {
+	if x != nil {
+		return x.Uplink
+	}
+	return 0
+}
+
+func (x *UplinkReport) GetState() PathState {
+	if x != nil {
+		return x.State
+	}
+	return PathState_PATH_STATE_DOWN
+}
+
+func (x *UplinkReport) GetLossRatio() float32 {
+	if x != nil {
+		return x.LossRatio
+	}
+	return 0
+}
+
+func (x *UplinkReport) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *UplinkReport) GetJitterUs() uint32 {
+	if x != nil {
+		return x.JitterUs
+	}
+	return 0
+}
+
+func (x *UplinkReport) GetIsPreferred() bool {
+	if x != nil {
+		return x.IsPreferred
+	}
+	return false
+}
+
+// ClassTraffic is the recent traffic of one site in one class, in IP bytes.
+type ClassTraffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for all classes after the site's first eight.
+	Class       uint32  `protobuf:"varint,1,opt,name=class,proto3" json:"class,omitempty"`
+	SentBps     float32 `protobuf:"fixed32,2,opt,name=sent_bps,json=sentBps,proto3" json:"sent_bps,omitempty"`
+	ReceivedBps float32 `protobuf:"fixed32,3,opt,name=received_bps,json=receivedBps,proto3" json:"received_bps,omitempty"`
+	// The PoPs that the site sends to, and receives from.
+	Egresses      []uint32 `protobuf:"varint,4,rep,packed,name=egresses,proto3" json:"egresses,omitempty"`
+	Ingresses     []uint32 `protobuf:"varint,5,rep,packed,name=ingresses,proto3" json:"ingresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassTraffic) Reset() {
+	*x = ClassTraffic{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassTraffic) ProtoMessage() {}
+
+func (x *ClassTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassTraffic.ProtoReflect.Descriptor instead.
+func (*ClassTraffic) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClassTraffic) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *ClassTraffic) GetSentBps() float32 {
+	if x != nil {
+		return x.SentBps
+	}
+	return 0
+}
+
+func (x *ClassTraffic) GetReceivedBps() float32 {
+	if x != nil {
+		return x.ReceivedBps
+	}
+	return 0
+}
+
+func (x *ClassTraffic) GetEgresses() []uint32 {
+	if x != nil {
+		return x.Egresses
+	}
+	return nil
+}
+
+func (x *ClassTraffic) GetIngresses() []uint32 {
+	if x != nil {
+		return x.Ingresses
+	}
+	return nil
+}
+
+// LossyPath is an outbound path that is degraded by loss.
+type LossyPath struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Peer     uint32                 `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Provider uint32                 `protobuf:"varint,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	// Since the loss began.
+	LossRatio float32 `protobuf:"fixed32,3,opt,name=loss_ratio,json=lossRatio,proto3" json:"loss_ratio,omitempty"`
+	// So far only related paths have lost datagrams.
+	IsPresumed    bool `protobuf:"varint,4,opt,name=is_presumed,json=isPresumed,proto3" json:"is_presumed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossyPath) Reset() {
+	*x = LossyPath{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossyPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossyPath) ProtoMessage() {}
+
+func (x *LossyPath) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossyPath.ProtoReflect.Descriptor instead.
+func (*LossyPath) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LossyPath) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *LossyPath) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *LossyPath) GetLossRatio() float32 {
+	if x != nil {
+		return x.LossRatio
+	}
+	return 0
+}
+
+func (x *LossyPath) GetIsPresumed() bool {
+	if x != nil {
+		return x.IsPresumed
+	}
+	return false
+}
+
 // StrandedSite is a WireGuard site whose tunnel ends on a drained PoP, member or port. It cannot move by itself.
 type StrandedSite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +604,7 @@ type StrandedSite struct {
 
 func (x *StrandedSite) Reset() {
 	*x = StrandedSite{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +616,7 @@ func (x *StrandedSite) String() string {
 func (*StrandedSite) ProtoMessage() {}
 
 func (x *StrandedSite) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +629,7 @@ func (x *StrandedSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedSite.ProtoReflect.Descriptor instead.
 func (*StrandedSite) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StrandedSite) GetName() string {
@@ -334,7 +668,7 @@ type PathColumns struct {
 
 func (x *PathColumns) Reset() {
 	*x = PathColumns{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +680,7 @@ func (x *PathColumns) String() string {
 func (*PathColumns) ProtoMessage() {}
 
 func (x *PathColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +693,7 @@ func (x *PathColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathColumns.ProtoReflect.Descriptor instead.
 func (*PathColumns) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PathColumns) GetPeers() []uint32 {
@@ -422,13 +756,17 @@ type PathLoad struct {
 	MeasuredCapacityBps uint64 `protobuf:"varint,4,opt,name=measured_capacity_bps,json=measuredCapacityBps,proto3" json:"measured_capacity_bps,omitempty"`
 	// How far jitter may have raised the path's raw delay: a datagram cannot overtake a late one.
 	DelayExcessUs uint32 `protobuf:"varint,8,opt,name=delay_excess_us,json=delayExcessUs,proto3" json:"delay_excess_us,omitempty"`
+	// As in RFC 3550.
+	JitterUs uint32 `protobuf:"varint,12,opt,name=jitter_us,json=jitterUs,proto3" json:"jitter_us,omitempty"`
+	// Of about the last 1,000 datagrams, in parts per million.
+	LossPpm       uint32 `protobuf:"varint,13,opt,name=loss_ppm,json=lossPpm,proto3" json:"loss_ppm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PathLoad) Reset() {
 	*x = PathLoad{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +778,7 @@ func (x *PathLoad) String() string {
 func (*PathLoad) ProtoMessage() {}
 
 func (x *PathLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +791,7 @@ func (x *PathLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLoad.ProtoReflect.Descriptor instead.
 func (*PathLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PathLoad) GetPeer() uint32 {
@@ -491,6 +829,20 @@ func (x *PathLoad) GetDelayExcessUs() uint32 {
 	return 0
 }
 
+func (x *PathLoad) GetJitterUs() uint32 {
+	if x != nil {
+		return x.JitterUs
+	}
+	return 0
+}
+
+func (x *PathLoad) GetLossPpm() uint32 {
+	if x != nil {
+		return x.LossPpm
+	}
+	return 0
+}
+
 // PortReport counts PoP-to-PoP bytes on the wire.
 type PortReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +860,7 @@ type PortReport struct {
 
 func (x *PortReport) Reset() {
 	*x = PortReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +872,7 @@ func (x *PortReport) String() string {
 func (*PortReport) ProtoMessage() {}
 
 func (x *PortReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +885,7 @@ func (x *PortReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReport.ProtoReflect.Descriptor instead.
 func (*PortReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PortReport) GetProvider() uint32 {
@@ -594,7 +946,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +958,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +971,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Demand) GetEgress() uint32 {
@@ -661,7 +1013,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x85\x06\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x81\a\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -683,7 +1035,39 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x0fis_undesignated\x18\x15 \x01(\bR\x0eisUndesignated\x12#\n" +
 	"\rmember_weight\x18\x16 \x01(\rR\fmemberWeight\x12/\n" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x12J\n" +
-	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\">\n" +
+	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\x127\n" +
+	"\x05sites\x18\x19 \x03(\v2!.vasterline.control.v1.SiteReportR\x05sites\x12A\n" +
+	"\vlossy_paths\x18\x1a \x03(\v2 .vasterline.control.v1.LossyPathR\n" +
+	"lossyPaths\"\xbd\x01\n" +
+	"\n" +
+	"SiteReport\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1d\n" +
+	"\n" +
+	"is_sending\x18\x02 \x01(\bR\tisSending\x12=\n" +
+	"\auplinks\x18\x03 \x03(\v2#.vasterline.control.v1.UplinkReportR\auplinks\x12=\n" +
+	"\aclasses\x18\x04 \x03(\v2#.vasterline.control.v1.ClassTrafficR\aclasses\"\xf5\x01\n" +
+	"\fUplinkReport\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x16\n" +
+	"\x06uplink\x18\x02 \x01(\rR\x06uplink\x126\n" +
+	"\x05state\x18\x03 \x01(\x0e2 .vasterline.control.v1.PathStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"loss_ratio\x18\x04 \x01(\x02R\tlossRatio\x12\"\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12\x1b\n" +
+	"\tjitter_us\x18\x06 \x01(\rR\bjitterUs\x12!\n" +
+	"\fis_preferred\x18\a \x01(\bR\visPreferred\"\x9c\x01\n" +
+	"\fClassTraffic\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\rR\x05class\x12\x19\n" +
+	"\bsent_bps\x18\x02 \x01(\x02R\asentBps\x12!\n" +
+	"\freceived_bps\x18\x03 \x01(\x02R\vreceivedBps\x12\x1a\n" +
+	"\begresses\x18\x04 \x03(\rR\begresses\x12\x1c\n" +
+	"\tingresses\x18\x05 \x03(\rR\tingresses\"{\n" +
+	"\tLossyPath\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x1d\n" +
+	"\n" +
+	"loss_ratio\x18\x03 \x01(\x02R\tlossRatio\x12\x1f\n" +
+	"\vis_presumed\x18\x04 \x01(\bR\n" +
+	"isPresumed\">\n" +
 	"\fStrandedSite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\"\x97\x02\n" +
@@ -694,13 +1078,15 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x06states\x18\x04 \x03(\x0e2 .vasterline.control.v1.PathStateR\x06states\x12\"\n" +
 	"\rraw_delays_us\x18\x05 \x03(\aR\vrawDelaysUs\x12$\n" +
 	"\x0eround_trips_us\x18\x06 \x03(\rR\froundTripsUs\x12#\n" +
-	"\rloss_permille\x18\a \x03(\rR\flossPermille\"\xb1\x01\n" +
+	"\rloss_permille\x18\a \x03(\rR\flossPermille\"\xe9\x01\n" +
 	"\bPathLoad\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x19\n" +
 	"\bsent_bps\x18\x03 \x01(\x04R\asentBps\x122\n" +
 	"\x15measured_capacity_bps\x18\x04 \x01(\x04R\x13measuredCapacityBps\x12&\n" +
-	"\x0fdelay_excess_us\x18\b \x01(\rR\rdelayExcessUs\"\x82\x02\n" +
+	"\x0fdelay_excess_us\x18\b \x01(\rR\rdelayExcessUs\x12\x1b\n" +
+	"\tjitter_us\x18\f \x01(\rR\bjitterUs\x12\x19\n" +
+	"\bloss_ppm\x18\r \x01(\rR\alossPpm\"\x82\x02\n" +
 	"\n" +
 	"PortReport\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\x12\n" +
@@ -736,29 +1122,38 @@ func file_vasterline_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_vasterline_control_v1_report_proto_goTypes = []any{
 	(PathState)(0),       // 0: vasterline.control.v1.PathState
 	(*Report)(nil),       // 1: vasterline.control.v1.Report
-	(*StrandedSite)(nil), // 2: vasterline.control.v1.StrandedSite
-	(*PathColumns)(nil),  // 3: vasterline.control.v1.PathColumns
-	(*PathLoad)(nil),     // 4: vasterline.control.v1.PathLoad
-	(*PortReport)(nil),   // 5: vasterline.control.v1.PortReport
-	(*Demand)(nil),       // 6: vasterline.control.v1.Demand
+	(*SiteReport)(nil),   // 2: vasterline.control.v1.SiteReport
+	(*UplinkReport)(nil), // 3: vasterline.control.v1.UplinkReport
+	(*ClassTraffic)(nil), // 4: vasterline.control.v1.ClassTraffic
+	(*LossyPath)(nil),    // 5: vasterline.control.v1.LossyPath
+	(*StrandedSite)(nil), // 6: vasterline.control.v1.StrandedSite
+	(*PathColumns)(nil),  // 7: vasterline.control.v1.PathColumns
+	(*PathLoad)(nil),     // 8: vasterline.control.v1.PathLoad
+	(*PortReport)(nil),   // 9: vasterline.control.v1.PortReport
+	(*Demand)(nil),       // 10: vasterline.control.v1.Demand
 }
 var file_vasterline_control_v1_report_proto_depIdxs = []int32{
-	3, // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
-	4, // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
-	5, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
-	6, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
-	3, // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
-	2, // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
-	0, // 6: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
+	8,  // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
+	9,  // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
+	10, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
+	7,  // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
+	6,  // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
+	2,  // 6: vasterline.control.v1.Report.sites:type_name -> vasterline.control.v1.SiteReport
+	5,  // 7: vasterline.control.v1.Report.lossy_paths:type_name -> vasterline.control.v1.LossyPath
+	3,  // 8: vasterline.control.v1.SiteReport.uplinks:type_name -> vasterline.control.v1.UplinkReport
+	4,  // 9: vasterline.control.v1.SiteReport.classes:type_name -> vasterline.control.v1.ClassTraffic
+	0,  // 10: vasterline.control.v1.UplinkReport.state:type_name -> vasterline.control.v1.PathState
+	0,  // 11: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_report_proto_init() }
@@ -772,7 +1167,7 @@ func file_vasterline_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_report_proto_rawDesc), len(file_vasterline_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,12 @@ const (
 	// NetworkServiceListEventsProcedure is the fully-qualified name of the NetworkService's ListEvents
 	// RPC.
 	NetworkServiceListEventsProcedure = "/vasterline.v1.NetworkService/ListEvents"
+	// NetworkServiceListSiteStatusesProcedure is the fully-qualified name of the NetworkService's
+	// ListSiteStatuses RPC.
+	NetworkServiceListSiteStatusesProcedure = "/vasterline.v1.NetworkService/ListSiteStatuses"
+	// NetworkServiceListIncidentsProcedure is the fully-qualified name of the NetworkService's
+	// ListIncidents RPC.
+	NetworkServiceListIncidentsProcedure = "/vasterline.v1.NetworkService/ListIncidents"
 )
 
 // NetworkServiceClient is a client for the vasterline.v1.NetworkService service.
@@ -64,8 +70,12 @@ type NetworkServiceClient interface {
 	ExplainRoute(context.Context, *connect.Request[v1.ExplainRouteRequest]) (*connect.Response[v1.ExplainRouteResponse], error)
 	// Trace has a site's ingress PoP classify a flow and probe the route that the flow takes now.
 	Trace(context.Context, *connect.Request[v1.TraceRequest]) (*connect.Response[v1.TraceResponse], error)
-	// ListEvents returns the failures and reroutes that the leader has seen, oldest first.
+	// ListEvents returns the failures and reroutes of the last 8 days, oldest first.
 	ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error)
+	// ListSiteStatuses returns the live PoP, uplinks, traffic and quality of sites.
+	ListSiteStatuses(context.Context, *connect.Request[v1.ListSiteStatusesRequest]) (*connect.Response[v1.ListSiteStatusesResponse], error)
+	// ListIncidents returns the failures of the last 8 days with the sites that they hit, newest first.
+	ListIncidents(context.Context, *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error)
 }
 
 // NewNetworkServiceClient constructs a client for the vasterline.v1.NetworkService service. By
@@ -121,6 +131,20 @@ func NewNetworkServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listSiteStatuses: connect.NewClient[v1.ListSiteStatusesRequest, v1.ListSiteStatusesResponse](
+			httpClient,
+			baseURL+NetworkServiceListSiteStatusesProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("ListSiteStatuses")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listIncidents: connect.NewClient[v1.ListIncidentsRequest, v1.ListIncidentsResponse](
+			httpClient,
+			baseURL+NetworkServiceListIncidentsProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("ListIncidents")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -132,6 +156,8 @@ type networkServiceClient struct {
 	explainRoute     *connect.Client[v1.ExplainRouteRequest, v1.ExplainRouteResponse]
 	trace            *connect.Client[v1.TraceRequest, v1.TraceResponse]
 	listEvents       *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	listSiteStatuses *connect.Client[v1.ListSiteStatusesRequest, v1.ListSiteStatusesResponse]
+	listIncidents    *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
 }
 
 // GetNetworkStatus calls vasterline.v1.NetworkService.GetNetworkStatus.
@@ -164,6 +190,16 @@ func (c *networkServiceClient) ListEvents(ctx context.Context, req *connect.Requ
 	return c.listEvents.CallUnary(ctx, req)
 }
 
+// ListSiteStatuses calls vasterline.v1.NetworkService.ListSiteStatuses.
+func (c *networkServiceClient) ListSiteStatuses(ctx context.Context, req *connect.Request[v1.ListSiteStatusesRequest]) (*connect.Response[v1.ListSiteStatusesResponse], error) {
+	return c.listSiteStatuses.CallUnary(ctx, req)
+}
+
+// ListIncidents calls vasterline.v1.NetworkService.ListIncidents.
+func (c *networkServiceClient) ListIncidents(ctx context.Context, req *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error) {
+	return c.listIncidents.CallUnary(ctx, req)
+}
+
 // NetworkServiceHandler is an implementation of the vasterline.v1.NetworkService service.
 type NetworkServiceHandler interface {
 	// GetNetworkStatus returns the state of every PoP and port.
@@ -176,8 +212,12 @@ type NetworkServiceHandler interface {
 	ExplainRoute(context.Context, *connect.Request[v1.ExplainRouteRequest]) (*connect.Response[v1.ExplainRouteResponse], error)
 	// Trace has a site's ingress PoP classify a flow and probe the route that the flow takes now.
 	Trace(context.Context, *connect.Request[v1.TraceRequest]) (*connect.Response[v1.TraceResponse], error)
-	// ListEvents returns the failures and reroutes that the leader has seen, oldest first.
+	// ListEvents returns the failures and reroutes of the last 8 days, oldest first.
 	ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error)
+	// ListSiteStatuses returns the live PoP, uplinks, traffic and quality of sites.
+	ListSiteStatuses(context.Context, *connect.Request[v1.ListSiteStatusesRequest]) (*connect.Response[v1.ListSiteStatusesResponse], error)
+	// ListIncidents returns the failures of the last 8 days with the sites that they hit, newest first.
+	ListIncidents(context.Context, *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error)
 }
 
 // NewNetworkServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -229,6 +269,20 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	networkServiceListSiteStatusesHandler := connect.NewUnaryHandler(
+		NetworkServiceListSiteStatusesProcedure,
+		svc.ListSiteStatuses,
+		connect.WithSchema(networkServiceMethods.ByName("ListSiteStatuses")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	networkServiceListIncidentsHandler := connect.NewUnaryHandler(
+		NetworkServiceListIncidentsProcedure,
+		svc.ListIncidents,
+		connect.WithSchema(networkServiceMethods.ByName("ListIncidents")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/vasterline.v1.NetworkService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NetworkServiceGetNetworkStatusProcedure:
@@ -243,6 +297,10 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 			networkServiceTraceHandler.ServeHTTP(w, r)
 		case NetworkServiceListEventsProcedure:
 			networkServiceListEventsHandler.ServeHTTP(w, r)
+		case NetworkServiceListSiteStatusesProcedure:
+			networkServiceListSiteStatusesHandler.ServeHTTP(w, r)
+		case NetworkServiceListIncidentsProcedure:
+			networkServiceListIncidentsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -274,4 +332,12 @@ func (UnimplementedNetworkServiceHandler) Trace(context.Context, *connect.Reques
 
 func (UnimplementedNetworkServiceHandler) ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("vasterline.v1.NetworkService.ListEvents is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) ListSiteStatuses(context.Context, *connect.Request[v1.ListSiteStatusesRequest]) (*connect.Response[v1.ListSiteStatusesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("vasterline.v1.NetworkService.ListSiteStatuses is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) ListIncidents(context.Context, *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("vasterline.v1.NetworkService.ListIncidents is not implemented"))
 }

@@ -28,6 +28,8 @@ type Model struct {
 	Planner *planner.Planner
 	// EditReport may add to each report. If it returns false, the report is lost.
 	EditReport func(*controlv1.Report) bool
+	// HandleEvent is that of the next planner's options.
+	HandleEvent func(*vasterlinev1.NetworkEvent)
 	// FirstPublishDelay pauses the planner when it publishes its first epoch.
 	FirstPublishDelay time.Duration
 	// Tables and EpochCount are updated by Run.
@@ -58,7 +60,7 @@ func NewModel(t *testing.T, topology *solver.Topology) *Model {
 // ElectLeader replaces the planner with that of another replica. epochLog may be empty.
 func (m *Model) ElectLeader(epochLog string) {
 	m.stopLeader()
-	m.Planner = planner.New(planner.Options{Logger: slog.New(slog.DiscardHandler), EpochLog: epochLog})
+	m.Planner = planner.New(planner.Options{Logger: slog.New(slog.DiscardHandler), EpochLog: epochLog, HandleEvent: m.HandleEvent})
 	m.ApplyConfig()
 	for _, table := range m.Tables {
 		m.Planner.HandleInstalledTable(table)
@@ -85,6 +87,7 @@ func (m *Model) ApplyConfig() {
 		update.Put = append(update.Put, &vasterlinev1.Object{Kind: &vasterlinev1.Object_Provider{Provider: provider}})
 	}
 	for _, pop := range solvertest.ListPoPs(m.Topology) {
+		pop.Identity = &vasterlinev1.Identity{NodeId: uint64(pop.Id)}
 		update.Put = append(update.Put, &vasterlinev1.Object{Kind: &vasterlinev1.Object_Pop{Pop: pop}})
 	}
 	for _, class := range []*vasterlinev1.Class{

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"vasterline.dev/vasterline/api/client"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+)
+
+// aroundRadius allows for a customer's idea of when a call was.
+const aroundRadius = 5 * time.Minute
+
+func newIncidentsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "incidents [SITE...]", Short: "List the failures of the last 8 days and the sites that they hit, newest first",
+		Example: "  vasterline incidents acme-hq acme-plant --around 10m\n  vasterline incidents --tenant acme --since 7d",
+	}
+	request := &vasterlinev1.ListIncidentsRequest{}
+	var around *timestamppb.Timestamp
+	addPeriodFlags(command, &request.Since, &request.Until)
+	addTimeFlag(command, &around, "around", "list only what lies within 5 minutes of this `TIME`")
+	command.MarkFlagsMutuallyExclusive("around", "since")
+	command.MarkFlagsMutuallyExclusive("around", "until")
+	command.Flags().StringVar(&request.Tenant, "tenant", "", "list only the sites of this tenant")
+	command.Flags().StringVar(&request.Pop, "pop", "", "list only incidents with a fault at this PoP")
+	command.Flags().Uint64Var(&request.Id, "id", 0, "list only this incident")
+	command.Flags().Uint32Var(&request.Limit, "limit", 50, "number of incidents to list, up to 1000")
+	command.Flags().Uint32Var(&request.SiteLimit, "site-limit", 10, "number of sites to list for each incident")
+	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
+		if request.Sites = call.arguments; around != nil {
+			request.Since, request.Until = timestamppb.New(around.AsTime().Add(-aroundRadius)), timestamppb.New(around.AsTime().Add(aroundRadius))
+		}
+		response, err := client.Call(ctx, call.Network.ListIncidents, request)
+		if err != nil {
+			return err
+		}
+		var paragraphs []string
+		for _, incident := range response.Incidents {
+			paragraphs = append(paragraphs, formatIncident(incident))
+		}
+		if response.HasMore {
+			paragraphs = append(paragraphs, "Older incidents match too: raise --limit or set --until.\n")
+		}
+		return call.printResult(response, cmp.Or(strings.Join(paragraphs, "\n"), "No incident matches.\n"))
+	})
+}
+
+func formatIncident(incident *vasterlinev1.Incident) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s  %s\n  incident %d, duration %s, sites hit: %d\n", formatCell(incident.StartTime), formatCell(incident.Cause),
+		incident.Id, formatPeriod(incident.StartTime, incident.EndTime), incident.SiteCount)
+	if len(incident.Sites) == 0 {
+		return text.String()
+	}
+	table := newTextTable("SITE", "TENANT", "POP", "FROM", "FOR", "EFFECT")
+	for _, hit := range incident.Sites {
+		table.addRow(hit.Site, hit.Tenant, hit.Pop, hit.StartTime.AsTime().Format(time.TimeOnly), formatPeriod(hit.StartTime, hit.EndTime), formatEffect(incident, hit))
+	}
+	for line := range strings.Lines(table.String()) {
+		text.WriteString("  " + line)
+	}
+	if omittedCount := int(incident.SiteCount) - len(incident.Sites); omittedCount > 0 {
+		fmt.Fprintf(&text, "  and %d more: add --id %d --site-limit %d\n", omittedCount, incident.Id, incident.SiteCount)
+	}
+	return text.String()
+}
+
+func formatPeriod(start, end *timestamppb.Timestamp) string {
+	if end == nil {
+		return "ongoing"
+	}
+	return end.AsTime().Sub(start.AsTime()).Round(time.Second).String()
+}
+
+func formatEffect(incident *vasterlinev1.Incident, hit *vasterlinev1.SiteImpact) string {
+	var effects []string
+	if hit.Cause != incident.Cause {
+		effects = append(effects, hit.Cause)
+	}
+	if hit.UnreachableSeconds > 0 && hit.EndTime == nil {
+		effects = append(effects, fmt.Sprint("unreachable for at least ", time.Duration(hit.UnreachableSeconds)*time.Second))
+	} else if hit.UnreachableSeconds > 0 {
+		effects = append(effects, fmt.Sprint("unreachable for ", time.Duration(hit.UnreachableSeconds)*time.Second))
+	}
+	if hit.MovedToPop != "" {
+		effects = append(effects, "moved to "+hit.MovedToPop)
+	}
+	switch route := hit.Route; {
+	case route == nil:
+	case route.After == route.Before:
+		effects = append(effects, fmt.Sprintf("%s stayed on %s", route.Class, route.Before))
+	case route.After == "":
+		effects = append(effects, fmt.Sprintf("%s lost %s", route.Class, route.Before))
+	default:
+		effects = append(effects, fmt.Sprintf("%s moved from %s to %s", route.Class, route.Before, route.After))
+	}
+	return strings.Join(effects, "; ")
+}

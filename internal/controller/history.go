@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/api/vasterline/history/v1/historyv1connect"
+	"vasterline.dev/vasterline/internal/controller/incident"
+	"vasterline.dev/vasterline/internal/controller/monitor"
+	"vasterline.dev/vasterline/internal/controller/planner"
+	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/transport"
+)
+
+const historyPullInterval = time.Second
+
+// reportSplitter gives the monitor its part of each report, and the planner the rest.
+type reportSplitter struct {
+	*planner.Planner
+	monitor *monitor.Monitor
+}
+
+func (s reportSplitter) HandleReport(report *controlv1.Report) {
+	s.monitor.TakeSiteReports(report)
+	s.Planner.HandleReport(report)
+}
+
+// trackIncidents runs for one period of leadership.
+func (r *Replica) trackIncidents(ctx context.Context) {
+	getConfig := func() monitor.Config { return r.machine.State() }
+	r.Monitor.Run(ctx, r.planner, getConfig, incident.NewTracker(r.history).HandleObservation)
+}
+
+// replicateHistory pulls from every other replica, because any of them may have been the leader.
+func (r *Replica) replicateHistory(ctx context.Context) {
+	var pullers sync.WaitGroup
+	defer pullers.Wait()
+	var running sync.Map
+	for ctxtime.Sleep(ctx, historyPullInterval) == nil {
+		for _, member := range r.store.Members() {
+			if _, isRunning := running.LoadOrStore(member.ID, true); !isRunning && member.ID != r.options.Credentials.Identity().NodeID {
+				pullers.Go(func() {
+					defer running.Delete(member.ID)
+					r.pullHistory(ctx, member)
+				})
+			}
+		}
+	}
+}
+
+// pullHistory returns when peer is removed or its addresses change.
+func (r *Replica) pullHistory(ctx context.Context, peer store.Member) {
+	connections := &http.Transport{
+		Protocols: &http.Protocols{},
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return r.endpoint.Dial(ctx, transport.ProtocolAPI, peer.ID, peer.Addresses)
+		},
+	}
+	connections.Protocols.SetUnencryptedHTTP2(true)
+	defer connections.CloseIdleConnections()
+	client := historyv1connect.NewHistoryServiceClient(&http.Client{Transport: connections}, "http://replica")
+	isPeer := func(member store.Member) bool {
+		return member.ID == peer.ID && slices.Equal(member.Addresses, peer.Addresses)
+	}
+	for slices.ContainsFunc(r.store.Members(), isPeer) {
+		if err := r.history.PullFrom(ctx, client); err != nil {
+			r.options.Logger.Debug("cannot pull the history", "replica", peer.Name, "error", err)
+		}
+		if ctxtime.Sleep(ctx, historyPullInterval) != nil {
+			return
+		}
+	}
+}

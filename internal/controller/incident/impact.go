@@ -1,0 +1,155 @@
+package incident
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/monitor"
+	"vasterline.dev/vasterline/internal/solver"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// evaluation is an observation and its context.
+type evaluation struct{ before, current, after *monitor.Observation }
+
+// findSite returns the state of site in another observation, or site itself if that lacks it.
+func findSite(observation *monitor.Observation, site *monitor.Site) *monitor.Site {
+	index, found := slices.BinarySearchFunc(observation.Sites, site.Name, func(other monitor.Site, name string) int { return cmp.Compare(other.Name, name) })
+	if !found {
+		return site
+	}
+	return &observation.Sites[index]
+}
+
+// recordImpact notes that root hits site now.
+func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site) *impact {
+	owner, now := root.incident, e.current.Time
+	hit := owner.impacts[site.Id]
+	if hit == nil {
+		hit = &impact{siteID: site.Id, tenantID: site.TenantID, SiteImpact: &vasterlinev1.SiteImpact{
+			Site: site.Name, Tenant: site.Tenant, StartTime: timestamppb.New(now), Pop: e.before.GetPoPName(findSite(e.before, site).LivePoP),
+		}}
+		owner.impacts[site.Id] = hit
+	}
+	if hit.Cause == "" || replacesCause(root.Severity, hit.severity, now.Sub(hit.StartTime.AsTime())) {
+		owner.setText(&hit.Cause, e.current.DescribeFault(root.Fault))
+		hit.severity = root.Severity
+	}
+	owner.hasChanged = owner.hasChanged || hit.EndTime != nil
+	hit.observedAt, hit.EndTime = now, nil
+	return hit
+}
+
+// recordSiteImpact takes a site of the current observation that has a fault of its own.
+func (e evaluation) recordSiteImpact(root *ownedFault, site *monitor.Site) {
+	hit := e.recordImpact(root, site)
+	if site.State == vasterlinev1.SiteStatus_DOWN && !hit.unreachableAt.Equal(e.current.Time) {
+		hit.UnreachableSeconds++
+		// A site that stays down must not rewrite its incident forever.
+		root.incident.hasChanged = root.incident.hasChanged || hit.UnreachableSeconds&(hit.UnreachableSeconds-1) == 0
+		hit.unreachableAt = e.current.Time
+	}
+	hasLostPoP := root.GetKind() == vasterlinev1.Incident_POP
+	if hasLostPoP {
+		hit.Pop = site.Pops[0]
+	}
+	// The standby PoP of a dead site takes longer to notice, so only traffic proves that a site has moved.
+	if livePoP := e.current.GetPoPName(site.LivePoP); livePoP != "" && livePoP != hit.Pop && (hasLostPoP || site.IsSendingTo(site.LivePoP)) {
+		root.incident.setText(&hit.MovedToPop, livePoP)
+	}
+}
+
+func (e evaluation) recordMemberImpacts(root *ownedFault) {
+	for index := range e.before.Sites {
+		site := &e.before.Sites[index]
+		if slices.ContainsFunc(site.Attachments, func(row monitor.Attachment) bool {
+			return row.PoP == root.PoPs[0] && row.Member == root.GetIndex() && len(row.Classes) > 0
+		}) {
+			e.recordImpact(root, site)
+		}
+	}
+}
+
+// failedRoute is a route with traffic that crosses a fault.
+type failedRoute struct {
+	root     *ownedFault
+	segments wire.SegmentList
+	// change is nil until a site needs it.
+	change *vasterlinev1.RouteChange
+}
+
+// recordRouteImpacts finds the sites whose traffic was planned on one of failedPaths.
+func (e evaluation) recordRouteImpacts(failedPaths map[monitor.Subject]*ownedFault) {
+	if len(failedPaths) == 0 {
+		return
+	}
+	routes := e.findFailedRoutes(failedPaths)
+	var isEndpoint [wire.MaxPoPID + 1]bool
+	for demand := range routes {
+		isEndpoint[demand.Ingress], isEndpoint[demand.Egress] = true, true
+	}
+	for index := range e.before.Sites {
+		site := &e.before.Sites[index]
+		for _, row := range site.Attachments {
+			if !isEndpoint[row.PoP] {
+				continue
+			}
+			for demand := range row.AllDemands {
+				if route := routes[demand]; route != nil {
+					e.recordRouteImpact(site, demand, route)
+				}
+			}
+		}
+	}
+}
+
+func (e evaluation) findFailedRoutes(failedPaths map[monitor.Subject]*ownedFault) map[monitor.Demand]*failedRoute {
+	routes := map[monitor.Demand]*failedRoute{}
+	for _, pop := range e.before.Topology.PoPs {
+		if pop.Headless {
+			continue
+		}
+		for _, reported := range e.before.Reports[pop.ID].GetDemands() {
+			demand := monitor.Demand{Ingress: pop.ID, Egress: wire.PoPID(reported.Egress), Class: wire.ClassID(reported.Class)}
+			for _, list := range e.before.ListRoutes(demand) {
+				for hop := 1; hop < list.Len(); hop++ {
+					path := monitor.NewSubject(vasterlinev1.Incident_PATH, uint32(list[hop-1].PoP()), uint16(list[hop].PoP()), uint8(list[hop].Provider()))
+					if root := failedPaths[path]; root != nil && routes[demand] == nil {
+						routes[demand] = &failedRoute{root: root, segments: list}
+					}
+				}
+			}
+		}
+	}
+	return routes
+}
+
+func (e evaluation) recordRouteImpact(site *monitor.Site, demand monitor.Demand, route *failedRoute) {
+	hit, class := e.recordImpact(route.root, site), e.before.FindClass(uint32(demand.Class))
+	if hit.Route != nil && class.Priority <= hit.routePriority {
+		return
+	}
+	if route.change == nil {
+		route.change = &vasterlinev1.RouteChange{Class: class.Name}
+		route.change.Before, _ = formatRoute(e.before, route.segments)
+		if lists := e.after.ListRoutes(demand); len(lists) > 0 {
+			if text, isWorking := formatRoute(e.after, lists[0]); isWorking {
+				route.change.After = text
+			}
+		}
+	}
+	hit.Route, hit.routePriority, route.root.incident.hasChanged = route.change, class.Priority, true
+}
+
+func formatRoute(observation *monitor.Observation, list wire.SegmentList) (_ string, isWorking bool) {
+	words, isWorking := []string{observation.GetPoPName(list[0].PoP())}, true
+	for _, hop := range observation.Plan.ResolveHops(list) {
+		words = append(words, "-"+observation.GetProviderName(hop.Provider)+"->", observation.PoPs[hop.To].Name)
+		isWorking = isWorking && observation.Topology.Path(hop.From, hop.To, hop.Provider).State != solver.PathDown
+	}
+	return strings.Join(words, " "), isWorking
+}

@@ -1,0 +1,109 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	historyv1 "vasterline.dev/vasterline/api/vasterline/history/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/history"
+)
+
+const (
+	defaultLimit, maxLimit = 50, 1000
+	defaultSiteLimit       = 10
+	maxListedSites         = 20_000
+)
+
+// Query is a request whose names have been resolved. IDs are never reused, so a new tenant or site with
+// the name of a deleted one gets none of its history.
+type Query struct {
+	*vasterlinev1.ListIncidentsRequest
+	SiteIDs []uint32
+	// TenantID is 0 for all tenants.
+	TenantID uint32
+}
+
+// List returns the incidents in store that match.
+func (q Query) List(store *history.Store) *vasterlinev1.ListIncidentsResponse {
+	response := &vasterlinev1.ListIncidentsResponse{}
+	limit, remainingSites := min(int(cmp.Or(q.Limit, defaultLimit)), maxLimit), maxListedSites
+	for id, record := range store.AllIncidents {
+		header := record.Incident
+		if q.Id != 0 && q.Id != id || !q.overlapsPeriod(header.StartTime, header.EndTime) || q.Pop != "" && !slices.Contains(header.Pops, q.Pop) {
+			continue
+		}
+		match := q.selectSites(record, min(int(cmp.Or(q.SiteLimit, defaultSiteLimit)), remainingSites))
+		if match == nil {
+			continue
+		}
+		if response.HasMore = len(response.Incidents) == limit || remainingSites == 0; response.HasMore {
+			break
+		}
+		response.Incidents, remainingSites = append(response.Incidents, match), remainingSites-len(match.Sites)
+	}
+	return response
+}
+
+func (q Query) overlapsPeriod(start, end *timestamppb.Timestamp) bool {
+	return (q.Until == nil || !start.AsTime().After(q.Until.AsTime())) && (q.Since == nil || end == nil || !end.AsTime().Before(q.Since.AsTime()))
+}
+
+// selectSites returns nil if the query asks for sites that the incident did not hit.
+func (q Query) selectSites(record *historyv1.Record, siteLimit int) *vasterlinev1.Incident {
+	header, hasSiteFilter := record.Incident, q.TenantID != 0 || len(q.SiteIDs) > 0
+	// Decoding dominates the cost, and is needless where the period contains the whole incident.
+	isContained := q.overlapsPeriod(header.StartTime, header.StartTime) && (q.Until == nil || header.EndTime != nil && q.overlapsPeriod(header.EndTime, header.EndTime))
+	var sites []*vasterlinev1.SiteImpact
+	var siteCount uint32
+	for index, siteID := range record.SiteIds {
+		if q.TenantID != 0 && record.TenantIds[index] != q.TenantID || len(q.SiteIDs) > 0 && !slices.Contains(q.SiteIDs, siteID) {
+			continue
+		}
+		if hasSiteFilter && !isContained {
+			if hit := decodeImpact(record, index); !q.overlapsPeriod(hit.StartTime, hit.EndTime) {
+				continue
+			}
+		}
+		if siteCount++; len(sites) < max(siteLimit, 1) {
+			sites = append(sites, decodeImpact(record, index))
+		}
+	}
+	if hasSiteFilter && siteCount == 0 {
+		return nil
+	}
+	match := proto.CloneOf(header)
+	match.Sites, match.SiteCount = sites, siteCount
+	if hasSiteFilter && (match.Kind == vasterlinev1.Incident_SITE || match.Kind == vasterlinev1.Incident_UPLINK) {
+		return q.removeOtherSites(match)
+	}
+	return match
+}
+
+// removeOtherSites rewrites the fields that could describe the sites of another tenant, and applies the PoP filter again.
+func (q Query) removeOtherSites(match *vasterlinev1.Incident) *vasterlinev1.Incident {
+	first := match.Sites[0]
+	match.Cause, match.Pops, match.StartTime, match.EndTime = first.Cause, nil, first.StartTime, first.EndTime
+	if match.SiteCount > 1 {
+		match.Cause += fmt.Sprintf("; and %d more", match.SiteCount-1)
+	}
+	for _, hit := range match.Sites {
+		if hit.Pop != "" && !slices.Contains(match.Pops, hit.Pop) {
+			match.Pops = append(match.Pops, hit.Pop)
+		}
+		if hit.StartTime.AsTime().Before(match.StartTime.AsTime()) {
+			match.StartTime = hit.StartTime
+		}
+		if match.EndTime != nil && (hit.EndTime == nil || hit.EndTime.AsTime().After(match.EndTime.AsTime())) {
+			match.EndTime = hit.EndTime
+		}
+	}
+	if q.Pop != "" && !slices.Contains(match.Pops, q.Pop) {
+		return nil
+	}
+	return match
+}

@@ -1,0 +1,183 @@
+// Package incident groups the faults that the monitor observes by their cause, records which sites they
+// hit, and answers queries about them (journal/incident-history.md).
+package incident
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/history"
+	"vasterline.dev/vasterline/internal/controller/monitor"
+)
+
+const (
+	// An observation is evaluated together with those windowRadius before and after it. The earlier one
+	// has the routes before any repair. The later one has the root cause: the paths to a dead PoP fail
+	// about 2 s before its reports time out.
+	windowRadius = 3
+	// groupingTime is how long an incident takes in new faults of its kind.
+	groupingTime = 5 * time.Second
+	// lingerTime is how long a fault must be absent to have ended. It covers a new leader's wait for all site reports.
+	lingerTime = 8 * time.Second
+	// adoptionInterval is how often the history is searched for the open incidents of other leaders.
+	adoptionInterval = time.Minute
+)
+
+// Tracker maintains the incidents of one leadership term. It is not safe for concurrent use.
+type Tracker struct {
+	store  *history.Store
+	window []*monitor.Observation
+	open   []*openIncident
+	// owners has the root causes of the open incidents.
+	owners map[monitor.Subject]*ownedFault
+	// previousFaults has the subjects of the last evaluation.
+	previousFaults map[monitor.Subject]bool
+	lastID         uint64
+	adoptedAt      time.Time
+}
+
+// ownedFault is a root cause and its incident.
+type ownedFault struct {
+	monitor.Fault
+	incident   *openIncident
+	observedAt time.Time
+}
+
+// NewTracker returns a tracker that writes to store.
+func NewTracker(store *history.Store) *Tracker {
+	return &Tracker{store: store, owners: map[monitor.Subject]*ownedFault{}, previousFaults: map[monitor.Subject]bool{}}
+}
+
+// HandleObservation must get each observation of the term, in order.
+func (t *Tracker) HandleObservation(latest *monitor.Observation) {
+	if t.window = append(t.window, latest); len(t.window) > 2*windowRadius+1 {
+		t.window = slices.Delete(t.window, 0, 1)
+	}
+	if len(t.window) <= windowRadius {
+		return
+	}
+	e := evaluation{before: t.window[0], current: t.window[len(t.window)-1-windowRadius], after: latest}
+	if e.current.Time.Sub(t.adoptedAt) >= adoptionInterval {
+		t.adoptIncidents(e.current.Time)
+	}
+	failedPaths := map[monitor.Subject]*ownedFault{}
+	for _, fault := range e.current.Faults {
+		switch root := t.assignFault(e, fault); {
+		case fault.Site != nil:
+			e.recordSiteImpact(root, fault.Site)
+		case fault.GetKind() == vasterlinev1.Incident_MEMBER:
+			e.recordMemberImpacts(root)
+		case fault.GetKind() == vasterlinev1.Incident_PATH:
+			failedPaths[fault.Subject] = root
+		}
+	}
+	clear(t.previousFaults)
+	for _, fault := range e.current.Faults {
+		t.previousFaults[fault.Subject] = true
+	}
+	e.recordRouteImpacts(failedPaths)
+	t.updateIncidents(e.current)
+}
+
+// assignFault returns the root cause of fault. One that precedes a wider fault keeps its own incident.
+func (t *Tracker) assignFault(e evaluation, fault monitor.Fault) *ownedFault {
+	now := e.current.Time
+	if t.owners[fault.Subject] == nil {
+		since := e.before.Time
+		if t.previousFaults[fault.Subject] { // It may outlast its cause, but a cause that has ended explains no new fault.
+			since = time.Time{}
+		}
+		fault = e.after.FindRootCause(fault, since)
+	}
+	root := t.owners[fault.Subject]
+	if root == nil {
+		root = &ownedFault{incident: t.selectIncident(fault.GetKind(), now)}
+		t.owners[fault.Subject] = root
+		root.incident.addSubject(e.current, fault)
+	}
+	if root.Subject == 0 || !root.observedAt.Equal(now) {
+		root.Fault, root.observedAt = fault, now
+		root.incident.faults = append(root.incident.faults, fault)
+	}
+	return root
+}
+
+func (t *Tracker) selectIncident(kind vasterlinev1.Incident_Kind, now time.Time) *openIncident {
+	for _, candidate := range slices.Backward(t.open) {
+		if candidate.Kind == kind && now.Sub(candidate.StartTime.AsTime()).Abs() <= groupingTime {
+			return candidate
+		}
+	}
+	t.lastID = max(t.lastID+1, uint64(now.UnixMilli()))
+	t.open = append(t.open, newOpenIncident(&vasterlinev1.Incident{Id: t.lastID, Kind: kind, StartTime: timestamppb.New(now)}))
+	return t.open[len(t.open)-1]
+}
+
+// adoptIncidents continues those that earlier leaders have left open. One that arrives after the
+// start of the term was known only to a replica that has been away, and ends where it began.
+func (t *Tracker) adoptIncidents(now time.Time) {
+	isTracked := map[uint64]bool{}
+	for _, tracked := range t.open {
+		isTracked[tracked.Id] = true
+	}
+	for id, record := range t.store.AllIncidents {
+		if t.lastID = max(t.lastID, id); record.Incident.EndTime != nil || isTracked[id] {
+			continue
+		}
+		if !t.adoptedAt.IsZero() {
+			t.open = append(t.open, decodeIncident(record, record.Incident.StartTime.AsTime()))
+			continue
+		}
+		adopted := decodeIncident(record, now.Add(-monitor.Interval))
+		for _, subject := range record.Subjects {
+			if subject := monitor.Subject(subject); t.owners[subject] == nil {
+				t.owners[subject], adopted.subjects[subject] = &ownedFault{incident: adopted, observedAt: now}, true
+			}
+		}
+		t.open = append(t.open, adopted)
+	}
+	t.adoptedAt = now
+}
+
+func (t *Tracker) updateIncidents(current *monitor.Observation) {
+	// Without reports, nothing is known to have recovered.
+	hasReports := current.HasReports()
+	hasEnded := func(observedAt time.Time) bool { return hasReports && current.Time.Sub(observedAt) > lingerTime }
+	maps.DeleteFunc(t.owners, func(subject monitor.Subject, root *ownedFault) bool {
+		if hasEnded(root.observedAt) {
+			delete(root.incident.subjects, subject)
+		}
+		return hasEnded(root.observedAt)
+	})
+	t.open = slices.DeleteFunc(t.open, func(tracked *openIncident) bool {
+		isNew := tracked.Cause == ""
+		tracked.updateState(current)
+		if isNew || tracked.EndTime != nil {
+			t.addEvent(current, tracked.Incident)
+		}
+		if tracked.isWriteDue(current.Time) {
+			t.store.PutIncident(tracked.encodeRecord(current))
+		}
+		return tracked.EndTime != nil
+	})
+}
+
+// addEvent marks the start or the end of an incident, unless the planner has events for its kind.
+func (t *Tracker) addEvent(current *monitor.Observation, changed *vasterlinev1.Incident) {
+	switch changed.Kind {
+	case vasterlinev1.Incident_PROVIDER, vasterlinev1.Incident_MEMBER, vasterlinev1.Incident_SITE, vasterlinev1.Incident_UPLINK:
+		event := &vasterlinev1.NetworkEvent{
+			Time: timestamppb.Now(), Kind: vasterlinev1.NetworkEvent_FAILURE, Message: changed.Cause, Pops: slices.Clone(changed.Pops), Epoch: current.Epoch.String(),
+		}
+		if changed.EndTime != nil {
+			duration := changed.EndTime.AsTime().Sub(changed.StartTime.AsTime()).Round(time.Second)
+			event.Kind, event.Message = vasterlinev1.NetworkEvent_RECOVERY, "ended after "+duration.String()+": "+changed.Cause
+		}
+		t.store.AddEvent(event)
+	default:
+	}
+}

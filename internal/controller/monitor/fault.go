@@ -1,0 +1,170 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// rootMemory is how long after its end a fault explains others, which may take that long to recover.
+	rootMemory = 15 * time.Second
+	// maxExamples bounds the faults that one summary names.
+	maxExamples = 3
+	// With more than one in outageSiteDivisor sites down, the cause is unlikely to be theirs.
+	outageSiteDivisor = 20
+)
+
+// Subject identifies something that can fail. It is stored in the history, so its layout is fixed.
+//
+//	kind          ID        peer      index
+//	PROVIDER                          provider
+//	POP, CONTROL  PoP
+//	MEMBER        PoP                 member
+//	PORT          PoP                 provider
+//	PATH          sender    receiver  provider
+//	SITE          site
+//	UPLINK        site      edge      uplink
+type Subject uint64
+
+// NewSubject takes 0 for the fields that kind lacks.
+func NewSubject(kind vasterlinev1.Incident_Kind, id uint32, peer uint16, index uint8) Subject {
+	return Subject(kind)<<56 | Subject(id)<<24 | Subject(peer)<<8 | Subject(index)
+}
+
+// GetKind returns the kind of NewSubject.
+func (s Subject) GetKind() vasterlinev1.Incident_Kind { return vasterlinev1.Incident_Kind(s >> 56) }
+
+// GetIndex returns the index of NewSubject.
+func (s Subject) GetIndex() uint8 { return uint8(s) }
+
+// Fault is a subject that does not work as configured.
+type Fault struct {
+	Subject
+	// Severity is 1 for a subject that is down, and otherwise its loss ratio, if it has one.
+	Severity float64
+	// PoPs is where the fault is. Unused elements are 0.
+	PoPs [2]wire.PoPID
+	// Site is nil for a fault of the backbone.
+	Site *Site
+	// description is empty for a path, because thousands can fail at once.
+	description string
+}
+
+type recentFault struct {
+	Fault
+	observedAt time.Time
+}
+
+// DescribeFault returns a clause for an operator.
+func (o *Observation) DescribeFault(fault Fault) string {
+	if fault.description != "" {
+		return fault.description
+	}
+	path := fmt.Sprintf("path %s to %s (%s)", o.GetPoPName(fault.PoPs[0]), o.GetPoPName(fault.PoPs[1]), o.GetProviderName(int(fault.GetIndex())))
+	return describeLink(path, fault.Severity)
+}
+
+func describeLink(name string, severity float64) string {
+	switch severity {
+	case 1:
+		return name + " is down"
+	case 0:
+		return "loss on " + name
+	}
+	return fmt.Sprintf("%.1f%% loss on %s", 100*severity, name)
+}
+
+// SummarizeFaults names the worst of faults, which are of one kind, and reorders them.
+func (o *Observation) SummarizeFaults(faults []Fault) string {
+	slices.SortFunc(faults, func(left, right Fault) int {
+		return cmp.Or(cmp.Compare(right.Severity, left.Severity), cmp.Compare(left.Subject, right.Subject))
+	})
+	var examples []string
+	for _, fault := range faults[:min(len(faults), maxExamples)] {
+		examples = append(examples, o.DescribeFault(fault))
+	}
+	if len(faults) > maxExamples {
+		examples = append(examples, fmt.Sprintf("and %d more", len(faults)-maxExamples))
+	}
+	return strings.Join(examples, "; ")
+}
+
+func (o *Observation) updateRootFaults(previous *Observation) {
+	o.rootFaults = map[Subject]recentFault{}
+	if previous != nil {
+		for subject, root := range previous.rootFaults {
+			if o.Time.Sub(root.observedAt) < rootMemory {
+				o.rootFaults[subject] = root
+			}
+		}
+	}
+	for _, fault := range o.Faults {
+		if kind := fault.GetKind(); kind == vasterlinev1.Incident_PROVIDER || kind == vasterlinev1.Incident_POP || kind == vasterlinev1.Incident_PORT {
+			o.rootFaults[fault.Subject] = recentFault{fault, o.Time}
+		}
+	}
+}
+
+// FindRootCause returns the widest fault that explains fault, or fault itself. It considers those observed
+// from since on, but not over rootMemory ago.
+func (o *Observation) FindRootCause(fault Fault, since time.Time) Fault {
+	candidates := make([]Subject, 0, 5)
+	addCandidates := func(kind vasterlinev1.Incident_Kind, index uint8) {
+		candidates = append(candidates, NewSubject(kind, uint32(fault.PoPs[0]), 0, index), NewSubject(kind, uint32(fault.PoPs[1]), 0, index))
+	}
+	switch fault.GetKind() {
+	case vasterlinev1.Incident_SITE:
+		addCandidates(vasterlinev1.Incident_POP, 0)
+	case vasterlinev1.Incident_PATH, vasterlinev1.Incident_PORT:
+		addCandidates(vasterlinev1.Incident_POP, 0)
+		candidates = append(candidates, NewSubject(vasterlinev1.Incident_PROVIDER, 0, 0, fault.GetIndex()))
+		addCandidates(vasterlinev1.Incident_PORT, fault.GetIndex())
+	default:
+	}
+	for _, subject := range candidates {
+		if root, found := o.rootFaults[subject]; found && !root.observedAt.Before(since) {
+			return root.Fault
+		}
+	}
+	return fault
+}
+
+// GroupByKind returns one list for each kind in faults, widest first.
+func GroupByKind(faults []Fault) [][]Fault {
+	groups := make([][]Fault, len(vasterlinev1.Incident_Kind_name))
+	for _, fault := range faults {
+		groups[fault.GetKind()] = append(groups[fault.GetKind()], fault)
+	}
+	return slices.DeleteFunc(groups, func(group []Fault) bool { return group == nil })
+}
+
+func (o *Observation) summarizeHealth() *vasterlinev1.NetworkHealth {
+	if !o.HasReports() && slices.Contains(o.popStates, vasterlinev1.PopStatus_UNKNOWN) {
+		return &vasterlinev1.NetworkHealth{Causes: []string{"no PoP reports to the controller; they may be forwarding on their last routes"}}
+	}
+	health := &vasterlinev1.NetworkHealth{State: vasterlinev1.NetworkHealth_HEALTHY}
+	var roots []Fault
+	isListed := map[Subject]bool{}
+	for _, fault := range o.Faults {
+		if root := o.FindRootCause(fault, o.Time); !isListed[root.Subject] {
+			roots, isListed[root.Subject] = append(roots, root), true
+		}
+	}
+	for _, group := range GroupByKind(roots) {
+		health.State, health.Causes = max(health.State, vasterlinev1.NetworkHealth_DEGRADED), append(health.Causes, o.SummarizeFaults(group))
+		if worst := group[0]; worst.GetKind() <= vasterlinev1.Incident_POP && worst.Severity > failedFraction {
+			health.State = vasterlinev1.NetworkHealth_OUTAGE
+		}
+	}
+	if o.SiteCounts.Down*outageSiteDivisor > uint32(len(o.Sites))-o.SiteCounts.NotJoined {
+		health.State = vasterlinev1.NetworkHealth_OUTAGE
+		health.Causes = slices.Insert(health.Causes, 0, fmt.Sprintf("%d of %d sites are down", o.SiteCounts.Down, len(o.Sites)))
+	}
+	return health
+}

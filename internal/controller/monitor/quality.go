@@ -1,0 +1,191 @@
+package monitor
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/solver"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+var uplinkStates = map[controlv1.PathState]vasterlinev1.UplinkStatus_State{
+	controlv1.PathState_PATH_STATE_DOWN:     vasterlinev1.UplinkStatus_DOWN,
+	controlv1.PathState_PATH_STATE_DEGRADED: vasterlinev1.UplinkStatus_LOSSY,
+	controlv1.PathState_PATH_STATE_UP:       vasterlinev1.UplinkStatus_UP,
+}
+
+// measuredUplink is an uplink as one PoP sees it.
+type measuredUplink struct {
+	*controlv1.UplinkReport
+	pop  wire.PoPID
+	rank int
+}
+
+func (s *Site) hasImpairedUplink() bool {
+	return slices.ContainsFunc(s.Attachments, func(row Attachment) bool {
+		return slices.ContainsFunc(row.Uplinks, func(uplink *controlv1.UplinkReport) bool { return uplink.State != controlv1.PathState_PATH_STATE_UP })
+	})
+}
+
+// mergeUplinks returns one measurement of each uplink. It is lossy if any connected PoP says so, and down if all do.
+func (s *Site) mergeUplinks() (uplinks []measuredUplink) {
+	for _, row := range s.Attachments {
+		for _, uplink := range row.Uplinks {
+			rank := 1
+			switch {
+			case !s.isConnectedTo(row.PoP):
+				continue
+			case uplink.State == controlv1.PathState_PATH_STATE_DOWN:
+				rank = 0
+			case uplink.State == controlv1.PathState_PATH_STATE_DEGRADED:
+				rank = 4
+			case row.IsSending:
+				rank = 3
+			case row.PoP == s.LivePoP:
+				rank = 2
+			}
+			uplinks = append(uplinks, measuredUplink{uplink, row.PoP, rank})
+		}
+	}
+	slices.SortFunc(uplinks, func(left, right measuredUplink) int {
+		return cmp.Or(cmp.Compare(left.Edge, right.Edge), cmp.Compare(left.Uplink, right.Uplink), cmp.Compare(right.rank, left.rank), cmp.Compare(left.pop, right.pop))
+	})
+	return slices.CompactFunc(uplinks, func(left, right measuredUplink) bool { return left.Edge == right.Edge && left.Uplink == right.Uplink })
+}
+
+// quality is that of one direction of a path, or of several in series.
+type quality struct{ lossRatio, delayMs, jitterMs float64 }
+
+// appendHop takes the loss and jitter of the hops as independent.
+func (q quality) appendHop(hop quality) quality {
+	return quality{q.lossRatio + hop.lossRatio - q.lossRatio*hop.lossRatio, q.delayMs + hop.delayMs, math.Hypot(q.jitterMs, hop.jitterMs)}
+}
+
+// Demand identifies the traffic of one class between two PoPs.
+type Demand struct {
+	Ingress, Egress wire.PoPID
+	Class           wire.ClassID
+}
+
+// ListRoutes returns the first route of demand, and the others that have traffic.
+func (o *Observation) ListRoutes(demand Demand) (lists []wire.SegmentList) {
+	if table := o.Tables[demand.Ingress]; table != nil {
+		if entry := table.Find(demand.Egress, demand.Class); entry != nil {
+			for index, planned := range entry.Routes {
+				if index == 0 || planned.PlannedBps > 0 {
+					lists = append(lists, planned.Segments)
+				}
+			}
+		}
+	}
+	return lists
+}
+
+// StatusBuilder describes the sites of one observation. It is not safe for concurrent use.
+type StatusBuilder struct {
+	*Observation
+	// pathLoads and lossRatios are by path index.
+	pathLoads  []*controlv1.PathLoad
+	lossRatios map[int]float64
+	routes     map[Demand]quality
+}
+
+// NewStatusBuilder indexes the measurements of all paths.
+func (o *Observation) NewStatusBuilder() *StatusBuilder {
+	b := &StatusBuilder{o, make([]*controlv1.PathLoad, len(o.Topology.Paths)), o.collectLossyPaths(), map[Demand]quality{}}
+	for from, pop := range o.Topology.PoPs {
+		for _, load := range o.Reports[pop.ID].GetPathLoads() {
+			if to, found := o.Topology.FindPoP(wire.PoPID(load.Peer)); found && int(load.Provider) < o.Topology.ProviderCount {
+				b.pathLoads[o.Topology.PathIndex(from, to, int(load.Provider))] = load
+			}
+		}
+	}
+	return b
+}
+
+// BuildStatus takes an element of Sites.
+func (b *StatusBuilder) BuildStatus(site *Site) *vasterlinev1.SiteStatus {
+	status := &vasterlinev1.SiteStatus{Name: site.Name, Tenant: site.Tenant, State: site.State, Cause: site.cause, LivePop: b.GetPoPName(site.LivePoP)}
+	for _, id := range site.connectedPoPs {
+		if name := b.GetPoPName(id); slices.Index(site.Pops, name) == 0 {
+			status.ConnectedPops = slices.Insert(status.ConnectedPops, 0, name)
+		} else if name != "" {
+			status.ConnectedPops = append(status.ConnectedPops, name)
+		}
+	}
+	var access quality
+	for _, uplink := range site.mergeUplinks() {
+		measured := quality{float64(uplink.LossRatio), float64(uplink.RoundTripUs) / 2e3, float64(uplink.JitterUs) / 1e3}
+		if uplink.IsPreferred || access == (quality{}) {
+			access = measured
+		}
+		status.Uplinks = append(status.Uplinks, &vasterlinev1.UplinkStatus{
+			Edge: uplink.Edge, Index: uplink.Uplink, State: uplinkStates[uplink.State], Pop: b.GetPoPName(uplink.pop),
+			LossRatio: measured.lossRatio, RoundTripMs: 2 * measured.delayMs, JitterMs: measured.jitterMs,
+		})
+	}
+	for _, row := range site.Attachments {
+		for _, traffic := range row.Classes {
+			b.addTraffic(status, access, row.PoP, traffic)
+		}
+	}
+	return status
+}
+
+func (b *StatusBuilder) addTraffic(status *vasterlinev1.SiteStatus, access quality, ingress wire.PoPID, traffic *controlv1.ClassTraffic) {
+	name := b.FindClass(traffic.Class).Name
+	index, found := slices.BinarySearchFunc(status.Classes, name, func(class *vasterlinev1.ClassStatus, name string) int { return cmp.Compare(class.Class, name) })
+	if !found {
+		status.Classes = slices.Insert(status.Classes, index, &vasterlinev1.ClassStatus{
+			Class: name, LossRatio: access.lossRatio, DelayMs: access.delayMs, JitterMs: access.jitterMs,
+		})
+	}
+	class := status.Classes[index]
+	class.SentMbps += float64(traffic.SentBps) / 1e6
+	class.ReceivedMbps += float64(traffic.ReceivedBps) / 1e6
+	for _, egress := range traffic.Egresses {
+		total := access.appendHop(b.measureRoute(Demand{ingress, wire.PoPID(egress), wire.ClassID(traffic.Class)}))
+		class.LossRatio, class.DelayMs, class.JitterMs = max(class.LossRatio, total.lossRatio), max(class.DelayMs, total.delayMs), max(class.JitterMs, total.jitterMs)
+	}
+}
+
+// measureRoute ignores an egress that has failed, because its traffic has moved to another.
+func (b *StatusBuilder) measureRoute(demand Demand) quality {
+	total, isKnown := b.routes[demand]
+	if isKnown {
+		return total
+	}
+	egress, found := b.Topology.FindPoP(demand.Egress)
+	if lists := b.ListRoutes(demand); len(lists) > 0 && found && b.isReachable(egress) {
+		for _, hop := range b.Plan.ResolveHops(lists[0]) {
+			index := b.Topology.PathIndex(hop.From, hop.To, hop.Provider)
+			path, load := b.Topology.Paths[index], b.pathLoads[index]
+			lossRatio := max(b.lossRatios[index], float64(load.GetLossPpm())/1e6)
+			if path.State == solver.PathDown {
+				lossRatio = 1
+			}
+			total = total.appendHop(quality{lossRatio, float64(path.DelayMicros) / 1e3, float64(load.GetJitterUs()) / 1e3})
+		}
+	}
+	b.routes[demand] = total
+	return total
+}
+
+// AllDemands yields those that the traffic from and to the site belongs to.
+func (a Attachment) AllDemands(yield func(Demand) bool) {
+	for _, traffic := range a.Classes {
+		for _, egress := range traffic.Egresses {
+			if !yield(Demand{a.PoP, wire.PoPID(egress), wire.ClassID(traffic.Class)}) {
+				return
+			}
+		}
+		for _, ingress := range traffic.Ingresses {
+			if !yield(Demand{wire.PoPID(ingress), a.PoP, wire.ClassID(traffic.Class)}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// attachmentTimeout is over twice the interval at which a PoP repeats a SiteReport.
+	attachmentTimeout = 12 * time.Second
+	// maxConnectedPoPs covers the old and the new PoPs of a site that is moving.
+	maxConnectedPoPs = 4
+)
+
+// Config is a revision of the configuration.
+type Config interface {
+	Revision() uint64
+	// Objects yields in order of name.
+	Objects(kind string) iter.Seq[*vasterlinev1.Object]
+}
+
+// Attachment is what one member of a PoP reports of a site.
+type Attachment struct {
+	*controlv1.SiteReport
+	PoP        wire.PoPID
+	Member     uint8
+	receivedAt time.Time
+}
+
+// Site is the state of one site.
+type Site struct {
+	*vasterlinev1.Site
+	TenantID uint32
+	State    vasterlinev1.SiteStatus_State
+	// LivePoP is 0 unless the site is connected.
+	LivePoP wire.PoPID
+	// Attachments holds those of working members.
+	Attachments []Attachment
+
+	cause string
+	// connectedPoPs ends with zeros.
+	connectedPoPs [maxConnectedPoPs]wire.PoPID
+	availability  availability
+}
+
+// siteRecord lasts from one observation to the next. Its slices are shared with those, and so copied on write.
+type siteRecord struct {
+	Site
+	startup *startup
+}
+
+// popView holds what each site needs to know of a PoP.
+type popView struct {
+	id wire.PoPID
+	// isUsable means that a site which this PoP hears is connected, and mayBeUsable that the PoP does not say.
+	isUsable, mayBeUsable, isInService bool
+	freshMembers                       [wire.MaxMembers]bool
+	// partitionedPoPs are running, but have no route from this PoP.
+	partitionedPoPs []wire.PoPID
+}
+
+func (o *observer) updateSiteConfig(now time.Time, config Config) {
+	if o.sitesByID != nil && o.revision == config.Revision() {
+		return
+	}
+	tenantIDs := map[string]uint32{}
+	for object := range config.Objects(vasterlinev1.KindTenant) {
+		tenantIDs[object.GetTenant().Name] = object.GetTenant().Id
+	}
+	previous := o.sitesByID
+	o.revision, o.sites, o.sitesByID = config.Revision(), o.sites[:0], make(map[uint32]*siteRecord, len(previous))
+	for object := range config.Objects(vasterlinev1.KindSite) {
+		site := object.GetSite()
+		record := previous[site.Id]
+		if record == nil {
+			record = &siteRecord{Site: Site{TenantID: tenantIDs[site.Tenant]}}
+		}
+		if record.Site.Site == nil || !record.HasJoined() || !slices.Equal(record.Pops, site.Pops) {
+			record.startup = o.newStartup(now)
+		}
+		record.Site.Site = site
+		o.sites, o.sitesByID[site.Id] = append(o.sites, record), record
+	}
+}
+
+// buildPoPViews returns views by ID, and IDs by name.
+func (o *Observation) buildPoPViews(isInService []bool) ([]popView, map[string]wire.PoPID) {
+	views, ids := make([]popView, wire.MaxPoPID+1), map[string]wire.PoPID{}
+	hasBackbone := slices.Contains(o.popStates, vasterlinev1.PopStatus_UP) // The last PoP is isolated too.
+	for index, pop := range o.PoPs {
+		view, state := &views[pop.Id], o.popStates[index]
+		*view = popView{
+			id: wire.PoPID(pop.Id), isInService: isInService[index],
+			isUsable:    state == vasterlinev1.PopStatus_UP || state == vasterlinev1.PopStatus_ISOLATED && !hasBackbone,
+			mayBeUsable: state == vasterlinev1.PopStatus_HEADLESS || state == vasterlinev1.PopStatus_UNKNOWN,
+		}
+		ids[pop.Name] = view.id
+		for member, report := range o.MemberReports[view.id] {
+			view.freshMembers[member] = view.isUsable && report.Report != nil && report.IsFresh()
+		}
+		if table := o.Tables[view.id]; table != nil {
+			view.partitionedPoPs = slices.DeleteFunc(slices.Clone(table.UnreachablePoPs), func(id wire.PoPID) bool {
+				egress, found := o.Topology.FindPoP(id)
+				return !found || !o.isReachable(egress)
+			})
+		}
+	}
+	return views, ids
+}
+
+func (o *observer) observeSites(current *Observation, received map[attachmentKey]Attachment, isInService []bool) {
+	pops, popIDs := current.buildPoPViews(isInService)
+	for _, added := range received {
+		if record := o.sitesByID[added.Site]; record != nil {
+			record.Attachments = append(slices.DeleteFunc(slices.Clone(record.Attachments), func(old Attachment) bool {
+				return old.PoP == added.PoP && old.Member == added.Member
+			}), added)
+		}
+	}
+	o.updateConnectedPoPs(current, pops)
+	elapsed := min(current.Time.Sub(cmp.Or(o.previous, current).Time), 2*Interval)
+	oldest := current.Time.Add(-attachmentTimeout)
+	isStale := func(row Attachment) bool {
+		return !pops[row.PoP].freshMembers[row.Member] || row.receivedAt.Before(oldest)
+	}
+	current.Sites = make([]Site, len(o.sites))
+	for index, record := range o.sites {
+		if slices.ContainsFunc(record.Attachments, isStale) {
+			record.Attachments = slices.DeleteFunc(slices.Clone(record.Attachments), isStale)
+		}
+		assigned := make([]*popView, 0, 2)
+		for _, name := range record.Pops {
+			assigned = append(assigned, &pops[popIDs[name]])
+		}
+		record.updateState(assigned)
+		site := &current.Sites[index]
+		*site = record.Site
+		if len(assigned) > 0 && record.startup.hasEnded(current.Time, site.isConnectedTo(assigned[0].id)) {
+			current.findSiteFaults(site, assigned[0])
+			record.availability.addInterval(site, pops, elapsed)
+			site.availability = record.availability
+		}
+		current.countSite(site.State)
+	}
+}
+
+func (o *observer) updateConnectedPoPs(current *Observation, pops []popView) {
+	for _, record := range o.sites {
+		clear(record.connectedPoPs[:])
+	}
+	for _, pop := range current.Topology.PoPs {
+		for _, id := range current.Reports[pop.ID].GetConnectedSites() {
+			if record := o.sitesByID[id]; record != nil && pops[pop.ID].isUsable {
+				record.connectedPoPs[max(slices.Index(record.connectedPoPs[:], 0), 0)] = pop.ID
+			}
+		}
+	}
+}
+
+func (s *Site) isConnectedTo(id wire.PoPID) bool {
+	return id != 0 && slices.Contains(s.connectedPoPs[:], id)
+}
+
+// IsSendingTo reports whether the PoP gets customer packets from the site.
+func (s *Site) IsSendingTo(id wire.PoPID) bool {
+	return slices.ContainsFunc(s.Attachments, func(row Attachment) bool { return row.PoP == id && row.IsSending })
+}
+
+func (s *Site) updateState(assigned []*popView) {
+	s.State, s.LivePoP = vasterlinev1.SiteStatus_UP, s.connectedPoPs[0]
+	bestRank := 0
+	for _, pop := range assigned {
+		rank := 1
+		if s.IsSendingTo(pop.id) {
+			rank = 3
+		} else if pop.isInService {
+			rank = 2
+		}
+		if rank > bestRank && s.isConnectedTo(pop.id) {
+			s.LivePoP, bestRank = pop.id, rank
+		}
+	}
+	switch {
+	case s.LivePoP != 0:
+	case !s.HasJoined():
+		s.State = vasterlinev1.SiteStatus_NOT_JOINED
+	case slices.ContainsFunc(assigned, func(pop *popView) bool { return pop.mayBeUsable }):
+		s.State = vasterlinev1.SiteStatus_UNKNOWN
+	default:
+		s.State = vasterlinev1.SiteStatus_DOWN
+	}
+}
+
+func (o *Observation) findSiteFaults(site *Site, primary *popView) {
+	addFault := func(subject Subject, severity float64, description string) {
+		o.Faults = append(o.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{primary.id}, Site: site, description: description})
+		site.State, site.cause = min(site.State, vasterlinev1.SiteStatus_DEGRADED), cmp.Or(site.cause, description)
+	}
+	subject := NewSubject(vasterlinev1.Incident_SITE, site.Id, 0, 0)
+	if site.State == vasterlinev1.SiteStatus_DOWN {
+		addFault(subject, 1, "site "+site.Name+" is down")
+	}
+	if site.State != vasterlinev1.SiteStatus_UP {
+		return
+	}
+	if primary.isInService && !primary.mayBeUsable && !site.isConnectedTo(primary.id) {
+		addFault(subject, 0, fmt.Sprintf("site %s does not reach its primary PoP %s", site.Name, site.Pops[0]))
+	}
+	if !site.hasImpairedUplink() {
+		return
+	}
+	for _, uplink := range site.mergeUplinks() {
+		name := fmt.Sprintf("uplink %d of site %s", uplink.Uplink, site.Name)
+		if site.SecondIdentity != nil {
+			name += fmt.Sprint("/", uplink.Edge)
+		}
+		subject := NewSubject(vasterlinev1.Incident_UPLINK, site.Id, uint16(uplink.Edge), uint8(uplink.Uplink))
+		if ratio := float64(uplink.LossRatio); uplink.State == controlv1.PathState_PATH_STATE_DEGRADED {
+			addFault(subject, ratio, describeLink(name, ratio))
+		} else if uplink.State == controlv1.PathState_PATH_STATE_DOWN {
+			addFault(subject, 1, describeLink(name, 1))
+		}
+	}
+}
+
+func (o *Observation) countSite(state vasterlinev1.SiteStatus_State) {
+	counts := o.SiteCounts
+	*[...]*uint32{
+		vasterlinev1.SiteStatus_DOWN: &counts.Down, vasterlinev1.SiteStatus_DEGRADED: &counts.Degraded, vasterlinev1.SiteStatus_UNKNOWN: &counts.Unknown,
+		vasterlinev1.SiteStatus_UP: &counts.Up, vasterlinev1.SiteStatus_NOT_JOINED: &counts.NotJoined,
+	}[state]++
+}

@@ -1,0 +1,53 @@
+package network
+
+import (
+	"context"
+	"net/http"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
+	"vasterline.dev/vasterline/internal/config"
+)
+
+// TenantProcedures restrict their response to the tenant of the request.
+var TenantProcedures = []string{
+	vasterlinev1connect.NetworkServiceListIncidentsProcedure,
+	vasterlinev1connect.NetworkServiceListSiteStatusesProcedure,
+	vasterlinev1connect.NetworkServiceTraceProcedure,
+}
+
+type tenantKey struct{}
+
+// FormatTenantPrefix returns what precedes the procedure in the path of a tenant's request. A leader of
+// an earlier version refuses such a path, where it would ignore a header and answer for all tenants.
+func FormatTenantPrefix(tenant string) string { return "/tenants/" + tenant }
+
+// AddTenantRoutes makes mux pass the requests of tenants to handler, which serves NewService.
+func AddTenantRoutes(mux *http.ServeMux, handler http.Handler) {
+	for _, procedure := range TenantProcedures {
+		mux.HandleFunc(FormatTenantPrefix("{tenant}")+procedure, func(writer http.ResponseWriter, request *http.Request) {
+			tenant := request.PathValue("tenant")
+			request = request.WithContext(context.WithValue(request.Context(), tenantKey{}, tenant))
+			http.StripPrefix(FormatTenantPrefix(tenant), handler).ServeHTTP(writer, request)
+		})
+	}
+}
+
+// getCallerTenant returns "" for an operator.
+func getCallerTenant(ctx context.Context) string {
+	tenant, _ := ctx.Value(tenantKey{}).(string)
+	return tenant
+}
+
+func isVisible(ctx context.Context, owner string) bool {
+	return getCallerTenant(ctx) == "" || getCallerTenant(ctx) == owner
+}
+
+// findSite does not distinguish the site of another tenant from a missing one.
+func findSite(ctx context.Context, state *config.State, name string) (*vasterlinev1.Site, error) {
+	site := state.FindObject(vasterlinev1.KindSite, name).GetSite()
+	if site == nil || !isVisible(ctx, site.Tenant) {
+		return nil, newNotFoundError("site", name)
+	}
+	return site, nil
+}

@@ -1,0 +1,133 @@
+package pop
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	siteReportInterval = 5 * time.Second
+	// An edge probes each path to a standby PoP every edgeProbeInterval, and one path of an unused
+	// metered uplink every meteredProbeInterval. A PoP does not probe an idle edge.
+	edgeProbeInterval, meteredProbeInterval = 5 * time.Second, 20 * time.Second
+	// An uplink is unresponsive once it has missed maxMissedProbes.
+	maxMissedProbes = 3
+)
+
+// siteReporter is guarded by reporter.mutex.
+type siteReporter struct {
+	sites map[wire.SiteID]reportedSite
+	// losses has the outbound and the inbound direction of each uplink.
+	losses map[*mesh.Peer]*uplinkLoss
+}
+
+type reportedSite struct {
+	*controlv1.SiteReport
+	reportedAt time.Duration
+}
+
+type uplinkLoss struct {
+	outbound, inbound link.LossEpisode
+	measuredAt        time.Duration
+}
+
+// isConnected reports whether the site's router, or an uplink of one of its edges, works and is heard.
+func (s *attachedSite) isConnected() bool {
+	if s.getGrade().Fault == health.ReportedDown {
+		return false
+	}
+	var buffer [wire.MaxProviders]link.Measurement
+	for peer := range s.allPeers {
+		if paths, _ := peer.AppendMeasurements(buffer[:0]); isResponsive(peer, paths) {
+			return true
+		}
+	}
+	return !s.hasEdge()
+}
+
+func isResponsive(uplink *mesh.Peer, paths []link.Measurement) bool {
+	interval := edgeProbeInterval / time.Duration(max(len(paths), 1))
+	if uplink.Uplink().IsMetered {
+		interval = meteredProbeInterval
+	}
+	return uplink.Selection().State() > health.Suspect &&
+		slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.IdleTime < maxMissedProbes*interval+time.Second })
+}
+
+// reportSites adds the connected sites to report, and the details of those that have changed or are due.
+func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
+	r := &n.reporter.sites
+	if r.sites == nil {
+		r.sites, r.losses = map[wire.SiteID]reportedSite{}, map[*mesh.Peer]*uplinkLoss{}
+	}
+	report.ConnectedSites = n.listConnectedSites()
+	for site := range n.sites.all {
+		lastPacketAt := time.Duration(site.lastPacketAt.Load())
+		row := &controlv1.SiteReport{Site: uint32(site.id), IsSending: lastPacketAt != 0 && now-lastPacketAt < minIdleTime}
+		for edge := range site.edges.all {
+			for _, peer := range edge.ListPeers() {
+				uplink := r.measureUplink(now, peer)
+				uplink.Edge, uplink.IsPreferred = uint32(edge.index), peer == site.getPeer()
+				row.Uplinks = append(row.Uplinks, uplink)
+			}
+		}
+		// The offset spreads the sites over the interval.
+		last, offset := r.sites[site.id], time.Duration(site.id)*siteReportInterval/61
+		isDue := (now+offset)/siteReportInterval != (last.reportedAt+offset)/siteReportInterval
+		if isDue || !hasSameState(last.SiteReport, row) || n.usage.HasNewTraffic(site.id) {
+			row.Classes = n.usage.ReportTraffic(site.id)
+			r.sites[site.id], report.Sites = reportedSite{row, now}, append(report.Sites, row)
+		}
+	}
+	maps.DeleteFunc(r.sites, func(id wire.SiteID, _ reportedSite) bool { return n.sites.find(id) == nil })
+	maps.DeleteFunc(r.losses, func(_ *mesh.Peer, loss *uplinkLoss) bool { return loss.measuredAt != now })
+}
+
+func hasSameState(previous, current *controlv1.SiteReport) bool {
+	return previous != nil && previous.IsSending == current.IsSending &&
+		slices.EqualFunc(previous.Uplinks, current.Uplinks, func(left, right *controlv1.UplinkReport) bool {
+			return left.Edge == right.Edge && left.Uplink == right.Uplink && left.State == right.State
+		})
+}
+
+func (r *siteReporter) measureUplink(now time.Duration, peer *mesh.Peer) *controlv1.UplinkReport {
+	uplink := &controlv1.UplinkReport{Uplink: uint32(peer.Uplink().Index)}
+	var buffer [wire.MaxProviders]link.Measurement
+	paths, _ := peer.AppendMeasurements(buffer[:0])
+	if !isResponsive(peer, paths) {
+		return uplink
+	}
+	var outbound, inbound link.LossCounts
+	for _, path := range paths {
+		outbound, inbound = outbound.Add(path.OutboundCounts), inbound.Add(path.InboundCounts)
+		if path.Provider == peer.Selection().SelectProvider(wire.AnyProvider, 0) {
+			uplink.RoundTripUs, uplink.JitterUs = uint32(path.RoundTrip.Microseconds()), uint32(path.Jitter.Microseconds())
+		}
+	}
+	if r.losses[peer] == nil {
+		r.losses[peer] = &uplinkLoss{}
+	}
+	loss := r.losses[peer]
+	loss.outbound.Update(now, outbound, false)
+	loss.inbound.Update(now, inbound, false)
+	loss.measuredAt = now
+	uplink.State, uplink.LossRatio = controlv1.PathState_PATH_STATE_UP, float32(max(loss.outbound.GetRatio(), loss.inbound.GetRatio()))
+	if loss.outbound.IsLossy() || loss.inbound.IsLossy() {
+		uplink.State = controlv1.PathState_PATH_STATE_DEGRADED
+	}
+	return uplink
+}
+
+// CollectSiteMetrics emits the series that name a site.
+func (n *Node) CollectSiteMetrics(metrics chan<- prometheus.Metric) {
+	n.usage.CollectMetrics(n.snapshot.Load().policy, metrics)
+}

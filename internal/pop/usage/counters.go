@@ -1,0 +1,87 @@
+// Package usage counts the IP bytes that each site sends and receives in each class (journal/site-usage.md).
+package usage
+
+import (
+	"sync/atomic"
+
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// Direction is seen from the site.
+type Direction uint8
+
+// Directions.
+const (
+	Sent Direction = iota
+	Received
+	directionCount
+)
+
+// Key identifies a counter.
+type Key uint64
+
+// NewKey takes the egress of a sent packet, or the ingress of a received one, as remotePoP. That is 0 if there is none.
+func NewKey(site wire.SiteID, class wire.ClassID, direction Direction, remotePoP wire.PoPID) Key {
+	return Key(site) | Key(class)<<32 | Key(direction)<<40 | Key(remotePoP)<<48
+}
+
+func (k Key) splitFields() (wire.SiteID, wire.ClassID, Direction, wire.PoPID) {
+	return wire.SiteID(k), wire.ClassID(k >> 32), Direction(k >> 40), wire.PoPID(k >> 48)
+}
+
+const slotIndexBits = 12
+
+// table is a direct-mapped cache of counters. The first key to use a slot keeps it until the table is drained.
+type table struct {
+	slots [1 << slotIndexBits]struct {
+		key       Key
+		byteCount uint64
+	}
+	collisions map[Key]uint64
+}
+
+// Counters belongs to one worker. It is double-buffered, so counting needs no atomic operation.
+type Counters struct {
+	current *table
+	isDirty bool
+	// The other table is in drained, in filled, or with the Meter.
+	drained, filled atomic.Pointer[table]
+}
+
+// AddBytes counts one packet.
+func (c *Counters) AddBytes(key Key, byteCount int) {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	c.isDirty = true
+	if slot := &c.current.slots[key*fibonacciMultiplier>>(64-slotIndexBits)]; slot.key == key || slot.key == 0 {
+		slot.key, slot.byteCount = key, slot.byteCount+uint64(byteCount)
+	} else {
+		c.current.collisions[key] += uint64(byteCount)
+	}
+}
+
+// Publish passes the counts to the Meter if that has read the previous ones. The worker calls it after each batch.
+func (c *Counters) Publish() {
+	if c.isDirty && c.drained.Load() != nil {
+		filled := c.current
+		c.current, c.isDirty = c.drained.Swap(nil), false
+		c.filled.Store(filled)
+	}
+}
+
+func (c *Counters) drainCounts(add func(Key, uint64)) {
+	filled := c.filled.Swap(nil)
+	if filled == nil {
+		return
+	}
+	for _, slot := range &filled.slots {
+		if slot.key != 0 {
+			add(slot.key, slot.byteCount)
+		}
+	}
+	for key, byteCount := range filled.collisions {
+		add(key, byteCount)
+	}
+	clear(filled.slots[:])
+	clear(filled.collisions)
+	c.drained.Store(filled)
+}
