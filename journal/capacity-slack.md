@@ -46,3 +46,14 @@ The same 384 cuts, none of them used for tuning:
 | Also with one cut of each delay peak instead of three, no idle reference paths, and one load figure for grants | 3, up to 105.8% | A port stayed at 76 to 80% after its cut had ended, in 16 of 16 runs |
 
 Of that last group only the single load figure was kept. The package has fewer mechanisms, but no fewer lines.
+
+## Later corrections
+
+- Without error intervals, 30 ms of jitter gave a false estimate in 11 of 320 minutes. We blamed the threshold of 96% and lowered it to 92%, which did not help, and broke
+  a cut of 6% followed by a restart. Most were a full path's queue blamed on its port. With that excluded and a threshold of 94.8%: 0 of 480.
+- Lowering the limit to 82.6% after a single inconclusive test was meant for cuts of 2 to 3%. It took a healthy port to 79.5% in 1 of 16 runs, and was removed.
+
+## Result
+
+Three sweeps of new seeds, on successive versions: 0 of 384, 1 of 480 and 2 of 384 cuts had a stable second over 85%. All three were outbound ports:
+85.1% and 85.2% with jitter, and 86.5% at 1.2 Mbit/s. The mean during a cut is 73 to 75%. No run's mean was under 65%, and 6 had seconds under it.
