@@ -40,6 +40,8 @@ type memberLink struct {
 	reachedSiblings atomic.Uint32
 	// loads is for a member of this PoP.
 	loads receivedLoads
+	// relayedResponse is the last handshake response that was sent on untested routes.
+	relayedResponse atomic.Pointer[string]
 	// config is guarded by Node.configMutex.
 	config mesh.PeerConfig
 

@@ -8,8 +8,8 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// maxResponseRelays is how many PoPs are tried for one response. Each provider's copy of a
-// retransmitted initiation tries others.
+// A response is relayed through every PoP once, and then through maxResponseRelays at a time. Each
+// provider's copy of a retransmitted initiation tries others.
 const maxResponseRelays = 8
 
 // RelayDatagram implements mesh.BackboneHandler.
@@ -22,7 +22,11 @@ func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 	routes := slices.DeleteFunc(w.listControlRoutes(recipient.pop.id), func(segments wire.SegmentList) bool { return segments.Len() == 2 })
 	if len(routes) == 0 && wire.ParseDatagramType(datagram) == wire.DatagramResponse {
 		w.SendResponse(peer, datagram)
-		routes = w.listUntestedRoutes(recipient.pop)
+		maxCount := maxResponseRelays
+		if previous := recipient.relayedResponse.Swap(new(string(datagram))); previous == nil || *previous != string(datagram) {
+			maxCount = wire.MaxPoPID // The recipient waits under 2 s for its configuration.
+		}
+		routes = w.listUntestedRoutes(recipient.pop, maxCount)
 	}
 	for _, segments := range routes {
 		stamp := wire.Stamp{Segments: segments, Kind: wire.PayloadDatagram, Service: wire.ServiceExpedited, EgressMember: recipient.index}
@@ -35,12 +39,12 @@ func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 
 // listUntestedRoutes returns admitted routes through one PoP each. No PoP can know whether it reaches a
 // recipient that has restarted, until that has a session.
-func (w *worker) listUntestedRoutes(recipient *neighbor) (routes []wire.SegmentList) {
+func (w *worker) listUntestedRoutes(recipient *neighbor, maxCount int) (routes []wire.SegmentList) {
 	transits := slices.DeleteFunc(slices.Collect(w.config.allNeighbors), func(transit *neighbor) bool {
 		return transit == recipient || !transit.getGrade().IsWorking()
 	})
 	start := int(w.Now().Microseconds()) // The copies of an initiation arrive at different times.
-	for index := range min(len(transits), maxResponseRelays) {
+	for index := range min(len(transits), maxCount) {
 		if transit := transits[(start+index)%len(transits)]; w.admitMessage(transit.id, scheduler.Transfer) {
 			routes = append(routes, wire.NewSegmentList(w.node.id, transit.id, recipient.id))
 		}
