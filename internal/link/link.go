@@ -128,6 +128,9 @@ func New(monitor *Monitor, phase time.Duration) *Link {
 	return &Link{monitor: monitor, pool: &monitor.pool, phase: phase}
 }
 
+// ForgetPeerFailures makes the next failure of all paths a first one.
+func (l *Link) ForgetPeerFailures() { l.peerHealth.ForgetFlaps() }
+
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) {
 	if profile.IsLocal && !l.profile.IsLocal {

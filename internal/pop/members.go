@@ -75,6 +75,10 @@ func (n *Node) updateMemberStatus() {
 		n.self.undesignatedAt.Store(int64(now))
 	}
 	for remote := range config.allLinks {
+		// The failures of a member that returns as a standby are not those of its PoP, for which its link may stand later.
+		if view := remote.pop.members.GetView(); (view.Working &^ view.Eligible).Contains(remote.index) {
+			remote.peer.ForgetFailures()
+		}
 		if profile := n.selectProfile(remote); profile != remote.config.Profile {
 			remote.config.Profile = profile
 			remote.peer.Configure(&remote.config)

@@ -74,3 +74,19 @@ func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
 		})
 	}
 }
+
+// Member 1 is drained last, so that the link to member 0 stands for the PoP.
+func TestFailureOfAMemberIsNoFirstFailureOfItsPoP(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Parse("member", []byte(`
+duration: 26s
+underlay: {pops: 4, members: {lhr: 2}}
+sites: {count: 16}
+traffic: [{class: voice, flows: 12, to: lhr, packets_per_second: 10, bidirectional: true}]
+events:
+- {at: 1s, for: 2s, action: kill, pop: lhr, member: 0}
+- {at: 12s, action: drain, pop: lhr, member: 1}
+- {at: 15s, for: 3s, action: set_paths, from: lhr, down: true}`))
+	require.NoError(t, err)
+	playScenario(t, description)
+}
