@@ -96,3 +96,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} received invalid routes from an authenticated PoP."}
+      - alert: VasterlineCopiedIdentity
+        expr: max(vasterline_pop_copied_nodes) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Two hosts run with one identity. `vasterline status` names it."}

@@ -190,3 +190,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: node1, reason: invalid_segment_list}
             exp_annotations: {summary: "node1 received invalid routes from an authenticated PoP."}
+  - interval: 1m
+    input_series:
+      - {series: 'vasterline_pop_copied_nodes{instance="node1"}', values: 0x30 1x40}
+    alert_rule_test:
+      - {alertname: VasterlineCopiedIdentity, eval_time: 30m}
+      - alertname: VasterlineCopiedIdentity
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Two hosts run with one identity. `vasterline status` names it."}

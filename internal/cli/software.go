@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,4 +26,23 @@ func formatSoftware(groups []*vasterlinev1.SoftwareGroup) string {
 			len(group.Software.GetFeatures()), abbreviateList(slices.Sorted(maps.Keys(missing)), 3))
 	}
 	return table.String()
+}
+
+// formatEdgeCounts lists the commonest versions first.
+func formatEdgeCounts(counts map[string]uint32) string {
+	var groups []string
+	for _, version := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) }) {
+		groups = append(groups, fmt.Sprintf("%d with version %s", counts[version], version))
+	}
+	return cmp.Or(abbreviateList(groups, 5), "none connected")
+}
+
+func formatNodeWarnings(status *vasterlinev1.GetNetworkStatusResponse) (text string) {
+	if len(status.CopiedNodes) > 0 {
+		text += fmt.Sprintf("Warning: two hosts run as %s. One is refused; stop it, or revoke the identity if it was stolen.\n", abbreviateList(status.CopiedNodes, 5))
+	}
+	if len(status.OutdatedEdges) > 0 {
+		text += fmt.Sprintf("Warning: upgrade the edges that do not understand their assignment: %s.\n", abbreviateList(status.OutdatedEdges, 5))
+	}
+	return text
 }

@@ -48,7 +48,7 @@ func (c *apiCall) printStatus(ctx context.Context) error {
 		return err
 	}
 	return c.printResult(map[string]protoJSON{"cluster": {cluster}, "network": {network}},
-		formatHealth(network)+formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network)+formatMembers(network))
+		formatHealth(network)+formatClusterStatus(cluster)+"\n"+formatNetworkStatus(network)+formatMembers(network)+formatNodeWarnings(network))
 }
 
 // describeUnreadyNodes sets a zero target to the current revision.
@@ -112,9 +112,9 @@ func formatNetworkStatus(status *vasterlinev1.GetNetworkStatusResponse) string {
 	if status.UnknownPathCount > 0 {
 		unknownPaths = fmt.Sprintf(", %d unknown", status.UnknownPathCount)
 	}
-	return fmt.Sprintf("Epoch:     %s\nPoPs:      %d of %d report, %d have the current routes, %d the current revision\nPaths:     %d of %d up, %d degraded%s\n\n%s",
+	return fmt.Sprintf("Epoch:     %s\nPoPs:      %d of %d report, %d have the current routes, %d the current revision\nPaths:     %d of %d up, %d degraded%s\nEdges:     %s\n\n%s",
 		formatCell(status.Epoch), status.ReportingPopCount, status.PopCount, status.CurrentEpochPopCount, status.CurrentRevisionPopCount,
-		status.UpPathCount, status.PathCount, status.DegradedPathCount, unknownPaths, table)
+		status.UpPathCount, status.PathCount, status.DegradedPathCount, unknownPaths, formatEdgeCounts(status.EdgeCounts), table)
 }
 
 func formatDrainSuffix(drain *vasterlinev1.DrainProgress) string {

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"regexp"
 	"slices"
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
@@ -14,6 +15,11 @@ const (
 	// through stricter validation. A cluster adopts it once every replica reports it.
 	RulesVersion = 2
 )
+
+var versionPattern = regexp.MustCompile(`^[0-9A-Za-z.+~-]{1,64}$`)
+
+// IsVersion reports whether text, which another node has reported, has the form of a Version.
+func IsVersion(text string) bool { return versionPattern.MatchString(text) }
 
 // DescribeReplica returns what a replica of this build reports.
 func DescribeReplica() *vasterlinev1.Software {

@@ -19,6 +19,7 @@ var (
 	portDownMetric  = describeMetric("port_down", "1 if nothing that the PoP sends on the port arrives.", "provider")
 	demotedMetric   = describeMetric("demoted_packets_total", "Packets sent as bulk because they exceeded their site's rate or their share of a route.")
 	sitesMetric     = describeMetric("connected_sites", "Sites with a working session.")
+	copiesMetric    = describeMetric("copied_nodes", "Edges and PoPs whose identity two running hosts have.")
 
 	membersMetric    = describeMetric("members", "Members of this PoP, this one included.", "state")
 	weightMetric     = describeMetric("member_weight", "Share of the PoP's traffic that this member asks for, relative to the others.")
@@ -34,7 +35,8 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
 	n.mesh.Describe(descriptions)
 	for _, description := range []*prometheus.Desc{
-		packetsMetric, bytesMetric, pathsMetric, portBytesMetric, portDownMetric, demotedMetric, sitesMetric, membersMetric, weightMetric, designatedMetric, leaseMetric,
+		packetsMetric, bytesMetric, pathsMetric, portBytesMetric, portDownMetric, demotedMetric, sitesMetric, copiesMetric,
+		membersMetric, weightMetric, designatedMetric, leaseMetric,
 	} {
 		descriptions <- description
 	}
@@ -55,6 +57,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(demotedMetric, prometheus.CounterValue, float64(demotedCount))
 	metrics <- prometheus.MustNewConstMetric(sitesMetric, prometheus.GaugeValue, float64(len(n.listConnectedSites())))
+	metrics <- prometheus.MustNewConstMetric(copiesMetric, prometheus.GaugeValue, float64(len(n.getCopiedNodes())))
 
 	var pathCounts [wire.MaxProviders][link.Healthy + 1]float64
 	config := n.snapshot.Load()

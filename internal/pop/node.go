@@ -143,6 +143,7 @@ func (n *Node) Run(ctx context.Context) error {
 	updates.Go(func() { n.updateAggregates(ctx) })
 	updates.Go(func() { n.rotateHeartbeats(ctx) })
 	updates.Go(func() { n.runWatchdog(ctx) })
+	updates.Go(func() { n.watchCopiedNodes(ctx) })
 	updates.Go(func() { n.runMemberUpdates(ctx) })
 	if n.exchange != nil {
 		updates.Go(func() { n.exchange.Run(ctx) })

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
@@ -23,9 +24,10 @@ const (
 
 // reporter holds what BuildReport needs to turn counters into rates.
 type reporter struct {
-	changes    chan struct{}
-	mutex      sync.Mutex
-	packetRate rateMeter
+	changes     chan struct{}
+	copiedNodes atomic.Pointer[[]string]
+	mutex       sync.Mutex
+	packetRate  rateMeter
 	// busyAt is the time of the last report that found new packets.
 	busyAt    time.Duration
 	portBytes [wire.MaxProviders]byteCounts
@@ -112,6 +114,8 @@ func (n *Node) BuildReport() *controlv1.Report {
 	}
 	n.reportSites(now, report)
 	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, n.countPackets())
+	n.describeEdges(config, report)
+	report.CopiedNodes = n.getCopiedNodes()
 	report.StrandedSites = n.listStrandedSites(config)
 	return report
 }

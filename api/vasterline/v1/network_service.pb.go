@@ -444,9 +444,15 @@ type GetNetworkStatusResponse struct {
 	DegradedPathCount uint32       `protobuf:"varint,9,opt,name=degraded_path_count,json=degradedPathCount,proto3" json:"degraded_path_count,omitempty"`
 	Pops              []*PopStatus `protobuf:"bytes,10,rep,name=pops,proto3" json:"pops,omitempty"`
 	// The newest revision that `epoch` reflects.
-	PlannedRevision uint64         `protobuf:"varint,11,opt,name=planned_revision,json=plannedRevision,proto3" json:"planned_revision,omitempty"`
-	Health          *NetworkHealth `protobuf:"bytes,12,opt,name=health,proto3" json:"health,omitempty"`
-	SiteCounts      *SiteCounts    `protobuf:"bytes,13,opt,name=site_counts,json=siteCounts,proto3" json:"site_counts,omitempty"`
+	PlannedRevision uint64 `protobuf:"varint,11,opt,name=planned_revision,json=plannedRevision,proto3" json:"planned_revision,omitempty"`
+	// The number of connected edges, by version.
+	EdgeCounts map[string]uint32 `protobuf:"bytes,40,rep,name=edge_counts,json=edgeCounts,proto3" json:"edge_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Edges that keep an old assignment because they do not understand the latest, as "SITE/INDEX".
+	OutdatedEdges []string `protobuf:"bytes,41,rep,name=outdated_edges,json=outdatedEdges,proto3" json:"outdated_edges,omitempty"`
+	// Nodes whose identity two running hosts have, such as "site paris/0" and "pop iad/0". One of the two is refused.
+	CopiedNodes []string       `protobuf:"bytes,42,rep,name=copied_nodes,json=copiedNodes,proto3" json:"copied_nodes,omitempty"`
+	Health      *NetworkHealth `protobuf:"bytes,12,opt,name=health,proto3" json:"health,omitempty"`
+	SiteCounts  *SiteCounts    `protobuf:"bytes,13,opt,name=site_counts,json=siteCounts,proto3" json:"site_counts,omitempty"`
 	// All paths while no PoP reports, and otherwise 0.
 	UnknownPathCount uint32 `protobuf:"varint,14,opt,name=unknown_path_count,json=unknownPathCount,proto3" json:"unknown_path_count,omitempty"`
 	// Of all providers. Absent if no path carries traffic.
@@ -560,6 +566,27 @@ func (x *GetNetworkStatusResponse) GetPlannedRevision() uint64 {
 		return x.PlannedRevision
 	}
 	return 0
+}
+
+func (x *GetNetworkStatusResponse) GetEdgeCounts() map[string]uint32 {
+	if x != nil {
+		return x.EdgeCounts
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetOutdatedEdges() []string {
+	if x != nil {
+		return x.OutdatedEdges
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetCopiedNodes() []string {
+	if x != nil {
+		return x.CopiedNodes
+	}
+	return nil
 }
 
 func (x *GetNetworkStatusResponse) GetHealth() *NetworkHealth {
@@ -2563,7 +2590,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"#vasterline/v1/network_service.proto\x12\rvasterline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cvasterline/v1/incident.proto\x1a\x1fvasterline/v1/site_status.proto\"D\n" +
 	"\x17GetNetworkStatusRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x17\n" +
-	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xbc\x05\n" +
+	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\x9f\a\n" +
 	"\x18GetNetworkStatusResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
@@ -2577,12 +2604,19 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x13degraded_path_count\x18\t \x01(\rR\x11degradedPathCount\x12,\n" +
 	"\x04pops\x18\n" +
 	" \x03(\v2\x18.vasterline.v1.PopStatusR\x04pops\x12)\n" +
-	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\x124\n" +
+	"\x10planned_revision\x18\v \x01(\x04R\x0fplannedRevision\x12X\n" +
+	"\vedge_counts\x18( \x03(\v27.vasterline.v1.GetNetworkStatusResponse.EdgeCountsEntryR\n" +
+	"edgeCounts\x12%\n" +
+	"\x0eoutdated_edges\x18) \x03(\tR\routdatedEdges\x12!\n" +
+	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x124\n" +
 	"\x06health\x18\f \x01(\v2\x1c.vasterline.v1.NetworkHealthR\x06health\x12:\n" +
 	"\vsite_counts\x18\r \x01(\v2\x19.vasterline.v1.SiteCountsR\n" +
 	"siteCounts\x12,\n" +
 	"\x12unknown_path_count\x18\x0e \x01(\rR\x10unknownPathCount\x12A\n" +
-	"\ffullest_path\x18\x0f \x01(\v2\x1e.vasterline.v1.PathUtilizationR\vfullestPath\"\x9e\x01\n" +
+	"\ffullest_path\x18\x0f \x01(\v2\x1e.vasterline.v1.PathUtilizationR\vfullestPath\x1a=\n" +
+	"\x0fEdgeCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
 	"\rNetworkHealth\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".vasterline.v1.NetworkHealth.StateR\x05state\x12\x16\n" +
 	"\x06causes\x18\x02 \x03(\tR\x06causes\";\n" +
@@ -2815,7 +2849,7 @@ func file_vasterline_v1_network_service_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_vasterline_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_vasterline_v1_network_service_proto_goTypes = []any{
 	(LinkState)(0),                   // 0: vasterline.v1.LinkState
 	(NetworkHealth_State)(0),         // 1: vasterline.v1.NetworkHealth.State
@@ -2851,77 +2885,79 @@ var file_vasterline_v1_network_service_proto_goTypes = []any{
 	(*ListEventsRequest)(nil),        // 31: vasterline.v1.ListEventsRequest
 	(*ListEventsResponse)(nil),       // 32: vasterline.v1.ListEventsResponse
 	(*NetworkEvent)(nil),             // 33: vasterline.v1.NetworkEvent
-	nil,                              // 34: vasterline.v1.PathMatrix.UtilizationsEntry
-	(*SiteCounts)(nil),               // 35: vasterline.v1.SiteCounts
-	(*timestamppb.Timestamp)(nil),    // 36: google.protobuf.Timestamp
-	(*ListSiteStatusesRequest)(nil),  // 37: vasterline.v1.ListSiteStatusesRequest
-	(*ListIncidentsRequest)(nil),     // 38: vasterline.v1.ListIncidentsRequest
-	(*ListSiteStatusesResponse)(nil), // 39: vasterline.v1.ListSiteStatusesResponse
-	(*ListIncidentsResponse)(nil),    // 40: vasterline.v1.ListIncidentsResponse
+	nil,                              // 34: vasterline.v1.GetNetworkStatusResponse.EdgeCountsEntry
+	nil,                              // 35: vasterline.v1.PathMatrix.UtilizationsEntry
+	(*SiteCounts)(nil),               // 36: vasterline.v1.SiteCounts
+	(*timestamppb.Timestamp)(nil),    // 37: google.protobuf.Timestamp
+	(*ListSiteStatusesRequest)(nil),  // 38: vasterline.v1.ListSiteStatusesRequest
+	(*ListIncidentsRequest)(nil),     // 39: vasterline.v1.ListIncidentsRequest
+	(*ListSiteStatusesResponse)(nil), // 40: vasterline.v1.ListSiteStatusesResponse
+	(*ListIncidentsResponse)(nil),    // 41: vasterline.v1.ListIncidentsResponse
 }
 var file_vasterline_v1_network_service_proto_depIdxs = []int32{
 	10, // 0: vasterline.v1.GetNetworkStatusResponse.pops:type_name -> vasterline.v1.PopStatus
-	8,  // 1: vasterline.v1.GetNetworkStatusResponse.health:type_name -> vasterline.v1.NetworkHealth
-	35, // 2: vasterline.v1.GetNetworkStatusResponse.site_counts:type_name -> vasterline.v1.SiteCounts
-	9,  // 3: vasterline.v1.GetNetworkStatusResponse.fullest_path:type_name -> vasterline.v1.PathUtilization
-	1,  // 4: vasterline.v1.NetworkHealth.state:type_name -> vasterline.v1.NetworkHealth.State
-	13, // 5: vasterline.v1.PathUtilization.utilization:type_name -> vasterline.v1.Utilization
-	2,  // 6: vasterline.v1.PopStatus.state:type_name -> vasterline.v1.PopStatus.State
-	36, // 7: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
-	12, // 8: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
-	14, // 9: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
-	11, // 10: vasterline.v1.PopStatus.members:type_name -> vasterline.v1.MemberStatus
-	3,  // 11: vasterline.v1.MemberStatus.state:type_name -> vasterline.v1.MemberStatus.State
-	36, // 12: vasterline.v1.MemberStatus.report_time:type_name -> google.protobuf.Timestamp
-	14, // 13: vasterline.v1.MemberStatus.drain:type_name -> vasterline.v1.DrainProgress
-	13, // 14: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
-	13, // 15: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
-	14, // 16: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
-	17, // 17: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
-	34, // 18: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
-	20, // 19: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
-	21, // 20: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
-	22, // 21: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
-	22, // 22: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
-	22, // 23: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
-	23, // 24: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
-	0,  // 25: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
-	0,  // 26: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
-	20, // 27: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
-	22, // 28: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
-	22, // 29: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
-	26, // 30: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
-	4,  // 31: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
-	28, // 32: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
-	29, // 33: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
-	30, // 34: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
-	36, // 35: vasterline.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	36, // 36: vasterline.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	33, // 37: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
-	36, // 38: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
-	5,  // 39: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
-	13, // 40: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
-	6,  // 41: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
-	15, // 42: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
-	18, // 43: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
-	24, // 44: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
-	26, // 45: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
-	31, // 46: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
-	37, // 47: vasterline.v1.NetworkService.ListSiteStatuses:input_type -> vasterline.v1.ListSiteStatusesRequest
-	38, // 48: vasterline.v1.NetworkService.ListIncidents:input_type -> vasterline.v1.ListIncidentsRequest
-	7,  // 49: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
-	16, // 50: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
-	19, // 51: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
-	25, // 52: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
-	27, // 53: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
-	32, // 54: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
-	39, // 55: vasterline.v1.NetworkService.ListSiteStatuses:output_type -> vasterline.v1.ListSiteStatusesResponse
-	40, // 56: vasterline.v1.NetworkService.ListIncidents:output_type -> vasterline.v1.ListIncidentsResponse
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 1: vasterline.v1.GetNetworkStatusResponse.edge_counts:type_name -> vasterline.v1.GetNetworkStatusResponse.EdgeCountsEntry
+	8,  // 2: vasterline.v1.GetNetworkStatusResponse.health:type_name -> vasterline.v1.NetworkHealth
+	36, // 3: vasterline.v1.GetNetworkStatusResponse.site_counts:type_name -> vasterline.v1.SiteCounts
+	9,  // 4: vasterline.v1.GetNetworkStatusResponse.fullest_path:type_name -> vasterline.v1.PathUtilization
+	1,  // 5: vasterline.v1.NetworkHealth.state:type_name -> vasterline.v1.NetworkHealth.State
+	13, // 6: vasterline.v1.PathUtilization.utilization:type_name -> vasterline.v1.Utilization
+	2,  // 7: vasterline.v1.PopStatus.state:type_name -> vasterline.v1.PopStatus.State
+	37, // 8: vasterline.v1.PopStatus.report_time:type_name -> google.protobuf.Timestamp
+	12, // 9: vasterline.v1.PopStatus.ports:type_name -> vasterline.v1.PortStatus
+	14, // 10: vasterline.v1.PopStatus.drain:type_name -> vasterline.v1.DrainProgress
+	11, // 11: vasterline.v1.PopStatus.members:type_name -> vasterline.v1.MemberStatus
+	3,  // 12: vasterline.v1.MemberStatus.state:type_name -> vasterline.v1.MemberStatus.State
+	37, // 13: vasterline.v1.MemberStatus.report_time:type_name -> google.protobuf.Timestamp
+	14, // 14: vasterline.v1.MemberStatus.drain:type_name -> vasterline.v1.DrainProgress
+	13, // 15: vasterline.v1.PortStatus.outbound:type_name -> vasterline.v1.Utilization
+	13, // 16: vasterline.v1.PortStatus.inbound:type_name -> vasterline.v1.Utilization
+	14, // 17: vasterline.v1.PortStatus.drain:type_name -> vasterline.v1.DrainProgress
+	17, // 18: vasterline.v1.ListPathsResponse.matrices:type_name -> vasterline.v1.PathMatrix
+	35, // 19: vasterline.v1.PathMatrix.utilizations:type_name -> vasterline.v1.PathMatrix.UtilizationsEntry
+	20, // 20: vasterline.v1.GetRoutesResponse.classes:type_name -> vasterline.v1.ClassRoutes
+	21, // 21: vasterline.v1.ClassRoutes.routes:type_name -> vasterline.v1.PlannedRoute
+	22, // 22: vasterline.v1.ClassRoutes.backups:type_name -> vasterline.v1.RouteDetail
+	22, // 23: vasterline.v1.PlannedRoute.route:type_name -> vasterline.v1.RouteDetail
+	22, // 24: vasterline.v1.PlannedRoute.second_copy:type_name -> vasterline.v1.RouteDetail
+	23, // 25: vasterline.v1.RouteDetail.hops:type_name -> vasterline.v1.RouteHop
+	0,  // 26: vasterline.v1.RouteDetail.state:type_name -> vasterline.v1.LinkState
+	0,  // 27: vasterline.v1.RouteHop.state:type_name -> vasterline.v1.LinkState
+	20, // 28: vasterline.v1.ExplainRouteResponse.selected:type_name -> vasterline.v1.ClassRoutes
+	22, // 29: vasterline.v1.ExplainRouteResponse.shortest:type_name -> vasterline.v1.RouteDetail
+	22, // 30: vasterline.v1.ExplainRouteResponse.direct:type_name -> vasterline.v1.RouteDetail
+	26, // 31: vasterline.v1.TraceResponse.flow:type_name -> vasterline.v1.TraceRequest
+	4,  // 32: vasterline.v1.TraceResponse.outcome:type_name -> vasterline.v1.TraceResponse.Outcome
+	28, // 33: vasterline.v1.TraceResponse.rule:type_name -> vasterline.v1.MatchedRule
+	29, // 34: vasterline.v1.TraceResponse.routes:type_name -> vasterline.v1.TracedRoute
+	30, // 35: vasterline.v1.TracedRoute.hops:type_name -> vasterline.v1.TraceHop
+	37, // 36: vasterline.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	37, // 37: vasterline.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	33, // 38: vasterline.v1.ListEventsResponse.events:type_name -> vasterline.v1.NetworkEvent
+	37, // 39: vasterline.v1.NetworkEvent.time:type_name -> google.protobuf.Timestamp
+	5,  // 40: vasterline.v1.NetworkEvent.kind:type_name -> vasterline.v1.NetworkEvent.Kind
+	13, // 41: vasterline.v1.PathMatrix.UtilizationsEntry.value:type_name -> vasterline.v1.Utilization
+	6,  // 42: vasterline.v1.NetworkService.GetNetworkStatus:input_type -> vasterline.v1.GetNetworkStatusRequest
+	15, // 43: vasterline.v1.NetworkService.ListPaths:input_type -> vasterline.v1.ListPathsRequest
+	18, // 44: vasterline.v1.NetworkService.GetRoutes:input_type -> vasterline.v1.GetRoutesRequest
+	24, // 45: vasterline.v1.NetworkService.ExplainRoute:input_type -> vasterline.v1.ExplainRouteRequest
+	26, // 46: vasterline.v1.NetworkService.Trace:input_type -> vasterline.v1.TraceRequest
+	31, // 47: vasterline.v1.NetworkService.ListEvents:input_type -> vasterline.v1.ListEventsRequest
+	38, // 48: vasterline.v1.NetworkService.ListSiteStatuses:input_type -> vasterline.v1.ListSiteStatusesRequest
+	39, // 49: vasterline.v1.NetworkService.ListIncidents:input_type -> vasterline.v1.ListIncidentsRequest
+	7,  // 50: vasterline.v1.NetworkService.GetNetworkStatus:output_type -> vasterline.v1.GetNetworkStatusResponse
+	16, // 51: vasterline.v1.NetworkService.ListPaths:output_type -> vasterline.v1.ListPathsResponse
+	19, // 52: vasterline.v1.NetworkService.GetRoutes:output_type -> vasterline.v1.GetRoutesResponse
+	25, // 53: vasterline.v1.NetworkService.ExplainRoute:output_type -> vasterline.v1.ExplainRouteResponse
+	27, // 54: vasterline.v1.NetworkService.Trace:output_type -> vasterline.v1.TraceResponse
+	32, // 55: vasterline.v1.NetworkService.ListEvents:output_type -> vasterline.v1.ListEventsResponse
+	40, // 56: vasterline.v1.NetworkService.ListSiteStatuses:output_type -> vasterline.v1.ListSiteStatusesResponse
+	41, // 57: vasterline.v1.NetworkService.ListIncidents:output_type -> vasterline.v1.ListIncidentsResponse
+	50, // [50:58] is the sub-list for method output_type
+	42, // [42:50] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_network_service_proto_init() }
@@ -2939,7 +2975,7 @@ func file_vasterline_v1_network_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_network_service_proto_rawDesc), len(file_vasterline_v1_network_service_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 			response.CurrentRevisionPopCount++
 		}
 	}
+	addInventory(response, snapshot)
 	var err error
 	response.Pops, err = selectByName(response.Pops, "PoP", request.Pop)
 	if request.SiteId != 0 {

@@ -3,7 +3,6 @@ package publisher
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +15,6 @@ import (
 // maxSoftwareBytes bounds what one PoP adds to the replicated inventory.
 const maxSoftwareBytes = 16 << 10
 
-var versionPattern = regexp.MustCompile(`^[0-9A-Za-z.+~-]{1,64}$`)
-
 // handleHello records the PoP's witness, and its software from the first message of its session, which in
 // version 0.1.0 is no hello.
 func (s *session) handleHello(hello *controlv1.Hello) error {
@@ -28,7 +25,7 @@ func (s *session) handleHello(hello *controlv1.Hello) error {
 		return nil
 	}
 	reported := cmp.Or(hello.GetSoftware(), feature.DescribeBaseline())
-	if size := proto.Size(reported); size > maxSoftwareBytes || !versionPattern.MatchString(reported.Version) {
+	if size := proto.Size(reported); size > maxSoftwareBytes || !feature.IsVersion(reported.Version) {
 		return fmt.Errorf("invalid hello: version %.64q, %d bytes", reported.Version, size)
 	}
 	// The copy omits the fields of a newer PoP, which replicas could not apply.

@@ -192,3 +192,41 @@ func TestRevokingOneEdgeLeavesTheOther(t *testing.T) {
 		assert.True(p.t, p.hosts[1].IsActive() && !p.hosts[0].IsReady())
 	})
 }
+
+func TestEdgeThatStartedFirstKeepsItsIdentity(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 175, popCount: 3, uplinkCount: 2}, func(b *backbone) {
+		p := b.newEdgePair(false)
+		original, copied, flows := &p.hosts[0], &p.hosts[1], b.startFlowsAtIAD(voice)
+		assertCopyIsRefused := func() {
+			b.assertNoLoss(observeFlows(flows, 15*time.Second, func() {}))
+			assert.True(b.t, original.IsReady() && !copied.IsReady())
+			assert.Equal(b.t, []string{"site site0/0"}, b.pops[iad].node.BuildReport().CopiedNodes)
+		}
+		copied.privateKey = original.privateKey
+		b.assertMaxGap(observeFlows(flows, 10*time.Second, func() { p.startHost(1) }), time.Second)
+		assertCopyIsRefused()
+
+		// After a restart, the PoP hears the copy first.
+		original.blockedPoPs.Store(1 << iad)
+		b.pops[iad].stop()
+		b.startPoP(iad)
+		time.Sleep(3 * time.Second)
+		original.blockedPoPs.Store(0)
+		time.Sleep(10 * time.Second)
+		assertCopyIsRefused()
+
+		original.stop()
+		p.gateway.Store(copied.queue)
+		b.assertMaxGap(observeFlows(flows, 10*time.Second, func() {}), 3*time.Second)
+		assert.Empty(b.t, b.pops[iad].node.BuildReport().CopiedNodes)
+
+		for range 3 {
+			copied.stop()
+			p.startHost(1)
+			time.Sleep(time.Second)
+			assert.True(b.t, copied.IsReady())
+		}
+		assert.Empty(b.t, b.pops[iad].node.BuildReport().CopiedNodes, "after restarts")
+	})
+}

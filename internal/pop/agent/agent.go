@@ -5,6 +5,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -34,8 +35,10 @@ type Node interface {
 
 // Options configures an Agent.
 type Options struct {
-	Node                 Node
-	TraceFlow            func(context.Context, *vasterlinev1.TraceRequest) (*controlv1.TraceResult, error)
+	Node      Node
+	TraceFlow func(context.Context, *vasterlinev1.TraceRequest) (*controlv1.TraceResult, error)
+	// IsRefusedAsCopy, if set, keeps a second host with the PoP's identity from displacing the first at the replicas.
+	IsRefusedAsCopy      func() bool
 	Enrollment           *controlv1.Enrollment
 	Credentials          *pki.Credentials
 	DataDirectory        string
@@ -131,12 +134,19 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
+func (a *Agent) dialReplica(ctx context.Context, replica *controlv1.ReplicaEndpoint) (net.Conn, error) {
+	if isRefused := a.options.IsRefusedAsCopy; isRefused != nil && isRefused() {
+		return nil, errors.New("another host runs with this PoP's identity")
+	}
+	return a.options.Dial(ctx, transport.ProtocolPoP, replica.Id, replica.Addresses)
+}
+
 func (a *Agent) maintainConnection(ctx context.Context, replica *controlv1.ReplicaEndpoint) {
 	logger := a.options.Logger.With("replica_id", replica.Id)
 	errorLog := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		nextAttempt := time.After(dialInterval)
-		conn, err := a.options.Dial(ctx, transport.ProtocolPoP, replica.Id, replica.Addresses)
+		conn, err := a.dialReplica(ctx, replica)
 		if err == nil {
 			err = a.runSession(ctx, conn, logger)
 		}

@@ -106,6 +106,11 @@ type Report struct {
 	// Bit i is set when the sender does not reach member i.
 	UnreachableMembers uint32          `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
 	StrandedSites      []*StrandedSite `protobuf:"bytes,24,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
+	EdgeGroups         []*EdgeGroup    `protobuf:"bytes,40,rep,name=edge_groups,json=edgeGroups,proto3" json:"edge_groups,omitempty"`
+	// Edges that keep an old assignment because they do not understand the latest, as "SITE/INDEX".
+	OutdatedEdges []string `protobuf:"bytes,41,rep,name=outdated_edges,json=outdatedEdges,proto3" json:"outdated_edges,omitempty"`
+	// Peers whose key a second host uses, as "KIND NAME/INDEX".
+	CopiedNodes []string `protobuf:"bytes,42,rep,name=copied_nodes,json=copiedNodes,proto3" json:"copied_nodes,omitempty"`
 	// The sites whose state has changed, and each other site every 5 s. Routes do not depend on them.
 	Sites         []*SiteReport `protobuf:"bytes,25,rep,name=sites,proto3" json:"sites,omitempty"`
 	LossyPaths    []*LossyPath  `protobuf:"bytes,26,rep,name=lossy_paths,json=lossyPaths,proto3" json:"lossy_paths,omitempty"`
@@ -258,6 +263,27 @@ func (x *Report) GetUnreachableMembers() uint32 {
 func (x *Report) GetStrandedSites() []*StrandedSite {
 	if x != nil {
 		return x.StrandedSites
+	}
+	return nil
+}
+
+func (x *Report) GetEdgeGroups() []*EdgeGroup {
+	if x != nil {
+		return x.EdgeGroups
+	}
+	return nil
+}
+
+func (x *Report) GetOutdatedEdges() []string {
+	if x != nil {
+		return x.OutdatedEdges
+	}
+	return nil
+}
+
+func (x *Report) GetCopiedNodes() []string {
+	if x != nil {
+		return x.CopiedNodes
 	}
 	return nil
 }
@@ -593,6 +619,60 @@ func (x *LossyPath) GetIsPresumed() bool {
 	return false
 }
 
+// EdgeGroup is the connected edges that run one version.
+type EdgeGroup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Each is twice the site's ID, plus the edge's index.
+	EdgeIds       []uint32 `protobuf:"varint,2,rep,packed,name=edge_ids,json=edgeIds,proto3" json:"edge_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeGroup) Reset() {
+	*x = EdgeGroup{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeGroup) ProtoMessage() {}
+
+func (x *EdgeGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeGroup.ProtoReflect.Descriptor instead.
+func (*EdgeGroup) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EdgeGroup) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *EdgeGroup) GetEdgeIds() []uint32 {
+	if x != nil {
+		return x.EdgeIds
+	}
+	return nil
+}
+
 // StrandedSite is a WireGuard site whose tunnel ends on a drained PoP, member or port. It cannot move by itself.
 type StrandedSite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +684,7 @@ type StrandedSite struct {
 
 func (x *StrandedSite) Reset() {
 	*x = StrandedSite{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +696,7 @@ func (x *StrandedSite) String() string {
 func (*StrandedSite) ProtoMessage() {}
 
 func (x *StrandedSite) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +709,7 @@ func (x *StrandedSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedSite.ProtoReflect.Descriptor instead.
 func (*StrandedSite) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StrandedSite) GetName() string {
@@ -668,7 +748,7 @@ type PathColumns struct {
 
 func (x *PathColumns) Reset() {
 	*x = PathColumns{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *PathColumns) String() string {
 func (*PathColumns) ProtoMessage() {}
 
 func (x *PathColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *PathColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathColumns.ProtoReflect.Descriptor instead.
 func (*PathColumns) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PathColumns) GetPeers() []uint32 {
@@ -766,7 +846,7 @@ type PathLoad struct {
 
 func (x *PathLoad) Reset() {
 	*x = PathLoad{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *PathLoad) String() string {
 func (*PathLoad) ProtoMessage() {}
 
 func (x *PathLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *PathLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLoad.ProtoReflect.Descriptor instead.
 func (*PathLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathLoad) GetPeer() uint32 {
@@ -860,7 +940,7 @@ type PortReport struct {
 
 func (x *PortReport) Reset() {
 	*x = PortReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +952,7 @@ func (x *PortReport) String() string {
 func (*PortReport) ProtoMessage() {}
 
 func (x *PortReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +965,7 @@ func (x *PortReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReport.ProtoReflect.Descriptor instead.
 func (*PortReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PortReport) GetProvider() uint32 {
@@ -946,7 +1026,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1038,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1051,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Demand) GetEgress() uint32 {
@@ -1013,7 +1093,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x81\a\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x8e\b\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -1035,7 +1115,11 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x0fis_undesignated\x18\x15 \x01(\bR\x0eisUndesignated\x12#\n" +
 	"\rmember_weight\x18\x16 \x01(\rR\fmemberWeight\x12/\n" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x12J\n" +
-	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\x127\n" +
+	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\x12A\n" +
+	"\vedge_groups\x18( \x03(\v2 .vasterline.control.v1.EdgeGroupR\n" +
+	"edgeGroups\x12%\n" +
+	"\x0eoutdated_edges\x18) \x03(\tR\routdatedEdges\x12!\n" +
+	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x127\n" +
 	"\x05sites\x18\x19 \x03(\v2!.vasterline.control.v1.SiteReportR\x05sites\x12A\n" +
 	"\vlossy_paths\x18\x1a \x03(\v2 .vasterline.control.v1.LossyPathR\n" +
 	"lossyPaths\"\xbd\x01\n" +
@@ -1067,7 +1151,10 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
 	"loss_ratio\x18\x03 \x01(\x02R\tlossRatio\x12\x1f\n" +
 	"\vis_presumed\x18\x04 \x01(\bR\n" +
-	"isPresumed\">\n" +
+	"isPresumed\"@\n" +
+	"\tEdgeGroup\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x19\n" +
+	"\bedge_ids\x18\x02 \x03(\rR\aedgeIds\">\n" +
 	"\fStrandedSite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\"\x97\x02\n" +
@@ -1122,7 +1209,7 @@ func file_vasterline_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_vasterline_control_v1_report_proto_goTypes = []any{
 	(PathState)(0),       // 0: vasterline.control.v1.PathState
 	(*Report)(nil),       // 1: vasterline.control.v1.Report
@@ -1130,30 +1217,32 @@ var file_vasterline_control_v1_report_proto_goTypes = []any{
 	(*UplinkReport)(nil), // 3: vasterline.control.v1.UplinkReport
 	(*ClassTraffic)(nil), // 4: vasterline.control.v1.ClassTraffic
 	(*LossyPath)(nil),    // 5: vasterline.control.v1.LossyPath
-	(*StrandedSite)(nil), // 6: vasterline.control.v1.StrandedSite
-	(*PathColumns)(nil),  // 7: vasterline.control.v1.PathColumns
-	(*PathLoad)(nil),     // 8: vasterline.control.v1.PathLoad
-	(*PortReport)(nil),   // 9: vasterline.control.v1.PortReport
-	(*Demand)(nil),       // 10: vasterline.control.v1.Demand
+	(*EdgeGroup)(nil),    // 6: vasterline.control.v1.EdgeGroup
+	(*StrandedSite)(nil), // 7: vasterline.control.v1.StrandedSite
+	(*PathColumns)(nil),  // 8: vasterline.control.v1.PathColumns
+	(*PathLoad)(nil),     // 9: vasterline.control.v1.PathLoad
+	(*PortReport)(nil),   // 10: vasterline.control.v1.PortReport
+	(*Demand)(nil),       // 11: vasterline.control.v1.Demand
 }
 var file_vasterline_control_v1_report_proto_depIdxs = []int32{
-	7,  // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
-	8,  // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
-	9,  // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
-	10, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
-	7,  // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
-	6,  // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
-	2,  // 6: vasterline.control.v1.Report.sites:type_name -> vasterline.control.v1.SiteReport
-	5,  // 7: vasterline.control.v1.Report.lossy_paths:type_name -> vasterline.control.v1.LossyPath
-	3,  // 8: vasterline.control.v1.SiteReport.uplinks:type_name -> vasterline.control.v1.UplinkReport
-	4,  // 9: vasterline.control.v1.SiteReport.classes:type_name -> vasterline.control.v1.ClassTraffic
-	0,  // 10: vasterline.control.v1.UplinkReport.state:type_name -> vasterline.control.v1.PathState
-	0,  // 11: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
+	9,  // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
+	10, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
+	11, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
+	8,  // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
+	7,  // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
+	6,  // 6: vasterline.control.v1.Report.edge_groups:type_name -> vasterline.control.v1.EdgeGroup
+	2,  // 7: vasterline.control.v1.Report.sites:type_name -> vasterline.control.v1.SiteReport
+	5,  // 8: vasterline.control.v1.Report.lossy_paths:type_name -> vasterline.control.v1.LossyPath
+	3,  // 9: vasterline.control.v1.SiteReport.uplinks:type_name -> vasterline.control.v1.UplinkReport
+	4,  // 10: vasterline.control.v1.SiteReport.classes:type_name -> vasterline.control.v1.ClassTraffic
+	0,  // 11: vasterline.control.v1.UplinkReport.state:type_name -> vasterline.control.v1.PathState
+	0,  // 12: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_report_proto_init() }
@@ -1167,7 +1256,7 @@ func file_vasterline_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_report_proto_rawDesc), len(file_vasterline_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
