@@ -51,3 +51,5 @@ flight time of the packets sent while it was down. Such a loss is now dated by i
 
 - Overload is bounded per uplink and per PoP, not by a multi-commodity flow, so the checker errs towards calling loss avoidable.
 - A change binds a PoP as a whole. A member that reaches only its sites, while another member has the change, is judged as bound.
+- A site with a new key needs one read from the controller before the lab can start its edge. If the controller fails between the write and that read,
+  the wait counts as the product's outage.

@@ -21,6 +21,13 @@ packet path, so sessions between PoPs are now kept for 80 s. No such loss has ap
 **A member that had lost a provider kept its sites.** Its siblings still answered on that provider's address, over the LAN. The test has passed
 since local links stopped sharing evidence with the others.
 
+**A member's restart counted as its PoP's first failure.** In one chaos schedule, a member restarted, and 23 s later all paths of its PoP failed
+for 11 s. Five seconds after the repair, calls were still at a stretch of up to 5.3. Without the restart the schedule passed. The link to one member stands for the
+PoP, and it had the hold-down of a repeated failure. A link now forgets its failures while its member works and is not eligible.
+
+**Open: members slow the recovery from loss.** After 1 s of 10% loss on a provider, the last path of three observed PoPs was reported as healthy after 4.0 s with single members,
+and after 6.5 s when 3 of 11 PoPs had two. The untested guess is that the further links share the budget for retests.
+
 ## Figures
 
 Longest voice gap in milliseconds, to the sites of `iad` from each other PoP, over two seeds in virtual time without load:
@@ -44,4 +51,4 @@ Idle datagrams per second between 120 PoPs (`TestScale -pops 120 -calls 0 -membe
 | 2 | 25 s | 168,724 | 1.29 | 9.9 Mbit/s |
 
 Three more links per pair at 1/32 of the rate suggest 1.09. But a slow probe needs an acknowledgement of its own, and each member sends
-about 80 checks a second whatever its role. In bytes the ratio is 1.46. A CPU profile of the first two runs has 2.8 and 2.3 s in the solver's parallel passes.
+about 80 requests for a fast acknowledgement a second whatever its role. In bytes the ratio is 1.46. A CPU profile of the first two runs has 2.8 and 2.3 s in the solver's parallel passes.
