@@ -53,6 +53,8 @@ func TestTwoEdgesWithKeepalived(t *testing.T) {
 	const checkDelay = 1200 * time.Millisecond
 	c, lan := startCluster(t, "keepalived", "nft"), newHost(t)
 	lan.requireScript("ip link add switch address 02:00:00:00:00:09 up type bridge mcast_snooping 0; ip address add 10.1.0.9/24 dev switch; ip route add default via 10.1.0.1")
+	// A hub's default route must not capture VRRP.
+	c.applyManifest("sites: [{name: red-2, tenant: red, prefixes: [10.2.0.0/24, 0.0.0.0/0], allow_nested_prefixes: true}]")
 	edges := []host{c.startEdgeWithKeepalived(lan, 0)}
 	stream := startEchoStream(c.startEdge("red-2"), lan, "10.1.0.9")
 	waitForStandby := func(index int) {
@@ -83,8 +85,11 @@ func TestTwoEdgesWithKeepalived(t *testing.T) {
 	})
 	assert.Contains(t, c.requireCLI("status"), "Edges:     3 with version")
 
+	assert.Less(t, stream.measureOutage(func() { require.NoError(t, c.processes["edge-1"].Process.Kill()) }), recoveryBound)
+	c.startNode(edges[1], "edge", "edge-1")
+	waitForStandby(1)
 	assert.LessOrEqual(t, stream.measureOutage(func() {
-		edges[1].requireScript("printf 'link set %%s down\\n' lan isp | ip -batch -")
+		edges[0].requireScript(holdsAddress + "; printf 'link set %%s down\\n' lan isp | ip -batch -")
 	}), 500*time.Millisecond)
 }
 
