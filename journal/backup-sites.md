@@ -32,4 +32,4 @@ Time to the first packet at the backup site, in virtual time, from a near and a 
 A notice from the primary to the secondary would have needed an early doubt, which sparse flows do not raise. Announcing the failure to every PoP would save another round
 trip, but an idle ingress would then keep a stale grade, and send the start of a new connection to the backup after the owner's return. Neither was built.
 
-With real nodes in namespaces and 50 packets/s, the takeover took 0.57 to 0.89 s in 10 trials, with and without the controller.
+With real nodes in namespaces and 50 packets/s, the takeover took 0.57 to 0.89 s in 14 trials, with and without the controller.

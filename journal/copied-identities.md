@@ -28,7 +28,7 @@ so the second condition keeps a forged one from cutting a working PoP off.
 
 ## Results
 
-With real nodes in namespaces, in 5 runs, starting a copied edge cost a stream 40 to 140 ms and a copied PoP 90 to 150 ms. Nothing was lost afterwards, and `status` warned
+With real nodes in namespaces, in 7 runs, starting a copied edge cost a stream 40 to 150 ms and a copied PoP 30 to 150 ms. Nothing was lost afterwards, and `status` warned
 within about 3 s. The copied PoP reports to the controller for about a second, in which the planner takes the PoP for unreachable and then holds its paths down. In virtual time, a
 PoP that restarts and hears the copy first returns to the original, and the copy takes over 1 s after the original dies.
 

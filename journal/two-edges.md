@@ -44,6 +44,7 @@ copy 0 arriving all the same. No test produced it.
 
 - Two upgrades 2.7 s apart lost one trading packet. The second began within the first one's 3 s, so neither edge would deliver a split packet. A stopping edge now waits for that time to end.
 - The first rule took the other edge's role from every member. A member without traffic never notices that an edge has died, so only the site's home members count.
+- The first rule took the claim as known once one member of each PoP had it. An old edge that reached only the remaining member then kept delivering too: 1,531 repeated packets in the test written for it. Now every member must have it, unless one reaches the old edge.
 - With equal priorities and a weighted check, keepalived moves the address once per upgrade. A check without weight would leave the LAN without a gateway when both edges lose their PoPs.
 
 ## Results
@@ -51,7 +52,7 @@ copy 0 arriving all the same. No test produced it.
 | Case | Real nodes, keepalived 2.2.7, 100 packets/s | Virtual time, three classes, 1 and 2 members |
 | --- | --- | --- |
 | Add an edge, restart both in turn, block and unblock VRRP | 0 of about 1,100 lost or repeated | 0 |
-| Power loss | 240 to 270 ms in 7 runs. The test always fails at about the same phase of the advertisements; the worst adds up to 85 ms. | 340 to 400 ms, of which 325 ms is the election |
+| Power loss | 230 to 320 ms in 9 runs | 340 to 400 ms, of which 325 ms is the election |
 | Each edge reaches another PoP alone, both elected, with stalls | not run | Gap of 100 to 180 ms, nothing repeated |
 
 With the rule of both copies disabled, the same tests count 5 repeated trading packets in two handovers, and 81 to 218 per class when the PoPs disagree.

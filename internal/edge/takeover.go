@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -154,18 +153,21 @@ func (r *receiver) updateClaim(view wire.EdgeView) (isActive bool) {
 	return true
 }
 
-// isClaimKnown reports whether the other edge, if it runs, has heard of this one's claim: a PoP with the
-// claim reaches it, or every PoP has the claim.
+// isClaimKnown reports whether no member can still deliver to an edge that has not heard of this one's claim:
+// every member has the claim, or one that has it reaches the other edge.
 func (r *receiver) isClaimKnown() bool {
-	hasClaim := func(p *popLink) bool { return p.hasCurrentView() && p.view.Claim == r.takeover.claim }
-	isAtEveryPoP := true
+	isAtEveryMember, isAtOtherEdge := true, false
 	for _, current := range r.pops {
-		isAtEveryPoP = isAtEveryPoP && slices.ContainsFunc(r.pops, func(p *popLink) bool { return p.id == current.id && hasClaim(p) })
-		if current.hasCurrentView() && !hasClaim(current) {
+		switch {
+		case !current.hasCurrentView():
+			isAtEveryMember = false
+		case current.view.Claim != r.takeover.claim:
 			return false
+		case current.view.OtherRole != wire.EdgeAbsent:
+			isAtOtherEdge = true
 		}
 	}
-	return isAtEveryPoP || slices.ContainsFunc(r.pops, func(p *popLink) bool { return hasClaim(p) && p.view.OtherRole != wire.EdgeAbsent })
+	return isAtEveryMember || isAtOtherEdge
 }
 
 // sendStatus sets the time of its retry, which is due unless the PoP's view has acknowledged it by then.

@@ -74,11 +74,12 @@ func (h *handshaker) refuseInitiation(datagram []byte, source Address, cause wir
 // enqueueRefusal runs on a worker. Forged refusals must not displace responses, so it needs an empty queue.
 func (h *handshaker) enqueueRefusal(refusal wire.Refusal) drop.Reason {
 	err := errUnknownKey
-	if refusal.Version != wire.Version {
+	switch {
+	case refusal.Version != wire.Version:
 		err = versionError(refusal.Version)
-	} else if refusal.Cause == wire.RefusedWrongKey {
+	case refusal.Cause == wire.RefusedWrongKey:
 		err = errWrongKey
-	} else if refusal.Cause == wire.RefusedCopiedKey {
+	case refusal.Cause == wire.RefusedCopiedKey:
 		err = errCopiedKey
 	}
 	isRefused := func(peer *Peer) bool {

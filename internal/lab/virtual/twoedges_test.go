@@ -27,8 +27,8 @@ type edgeHost struct {
 	privateKey *ecdh.PrivateKey
 	queue      *tun.MemoryQueue
 	stop       func()
-	// blockedPoPs has a bit for the index of each PoP that the host does not reach.
-	blockedPoPs atomic.Uint32
+	// blockedMembers has the bit 2×PoP+member for each member that the host does not reach.
+	blockedMembers atomic.Uint32
 }
 
 type edgePair struct {
@@ -83,7 +83,7 @@ func (p *edgePair) startHost(index int) {
 		require.NoError(p.t, err)
 		return []udpio.Conn{filteredConn{conns[0], func(message udpio.Message) bool {
 			destination, _, _ := p.network.topology.ParseAddress(message.Remote.Addr().As4())
-			return host.blockedPoPs.Load()>>destination.Index&1 != 0
+			return host.blockedMembers.Load()>>(2*destination.Index+destination.Member)&1 != 0
 		}}}, nil
 	}
 	var err error
@@ -167,10 +167,11 @@ func TestTwoElectedEdgesDuplicateNothing(t *testing.T) {
 		p.assertNoLoss(observeFlows(flows, 4*time.Second, func() { p.hosts[1].SetElected(false) }))
 		assert.True(p.t, p.hosts[0].IsActive() && !p.hosts[1].IsActive())
 
-		// Each edge now reaches another PoP alone, so the PoPs disagree. Stalls then send copies through both.
+		// One edge now reaches only member 0 of the primary PoP, and the other all but that, so they disagree.
+		// Stalls then send copies through both PoPs.
 		location := p.network.topology.Sites[iad]
-		p.hosts[0].blockedPoPs.Store(1 << location.SecondaryPoP)
-		p.hosts[1].blockedPoPs.Store(1 << location.PrimaryPoP)
+		p.hosts[0].blockedMembers.Store(^(1 << (2 * location.PrimaryPoP)))
+		p.hosts[1].blockedMembers.Store(1 << (2 * location.PrimaryPoP))
 		p.assertMaxGap(observeFlows(flows, time.Second, func() {
 			p.electHost(1)
 			for range 4 {
@@ -208,11 +209,11 @@ func TestEdgeThatStartedFirstKeepsItsIdentity(t *testing.T) {
 		assertCopyIsRefused()
 
 		// After a restart, the PoP hears the copy first.
-		original.blockedPoPs.Store(1 << iad)
+		original.blockedMembers.Store(1 << (2 * iad))
 		b.pops[iad].stop()
 		b.startPoP(iad)
 		time.Sleep(3 * time.Second)
-		original.blockedPoPs.Store(0)
+		original.blockedMembers.Store(0)
 		time.Sleep(10 * time.Second)
 		assertCopyIsRefused()
 
