@@ -3,6 +3,7 @@ package link
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -79,8 +80,31 @@ func (f *lossFilter) redraw(levels levelRange, share float64) {
 	}
 }
 
+// losslessLikelihoods is indexed by sentCount. It saves nearly every acknowledgement levelCount exponentials.
+var losslessLikelihoods = sync.OnceValue(func() *[128][levelCount]float32 {
+	var table [128][levelCount]float32
+	for sentCount := range table {
+		table[sentCount] = computeLikelihoods(lossSamples{sentCount: float64(sentCount)})
+	}
+	return &table
+})
+
 // addSamples applies Bayes' rule.
 func (f *lossFilter) addSamples(samples lossSamples) {
+	var likelihoods [levelCount]float32
+	if table, count := losslessLikelihoods(), uint(samples.sentCount); count < uint(len(table)) && samples == (lossSamples{sentCount: float64(count)}) {
+		likelihoods = table[count]
+	} else {
+		likelihoods = computeLikelihoods(samples)
+	}
+	for index := range likelihoods {
+		f.probabilities[index] *= likelihoods[index]
+	}
+	f.normalize()
+}
+
+// computeLikelihoods returns the likelihood of samples at each level, relative to the highest.
+func computeLikelihoods(samples lossSamples) (likelihoods [levelCount]float32) {
 	// minLogLikelihood keeps the odds finite and the arithmetic free of subnormal numbers.
 	const minLogLikelihood = -40
 	var logLikelihoods [levelCount]float64
@@ -90,9 +114,9 @@ func (f *lossFilter) addSamples(samples lossSamples) {
 	}
 	maximum := slices.Max(logLikelihoods[:])
 	for index, logLikelihood := range logLikelihoods {
-		f.probabilities[index] *= float32(math.Exp(max(logLikelihood-maximum, minLogLikelihood)))
+		likelihoods[index] = float32(math.Exp(max(logLikelihood-maximum, minLogLikelihood)))
 	}
-	f.normalize()
+	return likelihoods
 }
 
 // raiseOdds adds logOdds in favour of levels.

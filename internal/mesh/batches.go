@@ -105,7 +105,9 @@ func (s *batchSet) findBatch(hop Hop, valueSize int, dueAt time.Duration) *outbo
 			found.dueAt = 0 // It must precede its successor.
 		}
 		found = s.addBatch(hop)
-		found.next, slot.batches = slot.batches, found
+		if found.next, slot.batches = slot.batches, found; !hop.IsExpedited {
+			found.Reserve(int(slot.batchSize))
+		}
 	}
 	if found.RecordCount()+1 >= efficientRecordCount {
 		dueAt = 0
@@ -143,7 +145,9 @@ func (s *batchSet) selectSlot(slotIndex uint16) {
 
 // closeBatch keeps further records out of batch.
 func (s *batchSet) closeBatch(batch *outboundBatch) {
-	for pointer := &s.getSlot(batch.hop.Peer).batches; *pointer != nil; pointer = &(*pointer).next {
+	slot := s.getSlot(batch.hop.Peer)
+	slot.batchSize = max(uint16(batch.Size()), slot.batchSize-slot.batchSize/16)
+	for pointer := &slot.batches; *pointer != nil; pointer = &(*pointer).next {
 		if *pointer == batch {
 			*pointer = batch.next
 			return

@@ -17,8 +17,8 @@ import (
 const (
 	// maxQueueSize holds about 60 ms of what one worker hands to another at full load.
 	maxQueueSize = 2 << 20
-	// maxItemsPerTurn of each queue keep the backlog of a stall from delaying expedited packets.
-	maxItemsPerTurn = 128
+	// maxItemsPerTurn keeps the backlog of a stall from delaying expedited packets.
+	maxItemsPerTurn = 512
 )
 
 type handoffKind uint8
@@ -143,11 +143,12 @@ func (w *Worker) takeHandoffs() (hasMore bool) {
 			h.unreleased |= 1 << index
 		}
 	}
+	maxCount := maxItemsPerTurn / max(bits.OnesCount32(uint32(h.unreleased)), 1)
 	ready := h.unreleased
 	for index := range ready.drain {
 		producer, count := w.node.workers[index], 0
 		for item, value := w.peekItem(producer); item != nil; item, value = w.peekItem(producer) {
-			if count++; count > maxItemsPerTurn {
+			if count++; count > maxCount {
 				hasMore = true
 				break
 			}
@@ -169,6 +170,8 @@ func (w *Worker) handleItem(item *handoffItem, value []byte) {
 		}
 	case w.now-item.dueAt > maxMessageAge:
 		w.node.Drops.Add(drop.ReceiveOverflow, 1)
+	case item.payloadKeys == nil:
+		w.fillRecord(w.beginOwnRecord(item.hop, item.recordType, len(value), item.dueAt), value)
 	default:
 		copy(w.beginOwnRecord(item.hop, item.recordType, len(value), item.dueAt), value)
 		w.EndSealedRecord(item.payloadKeys)

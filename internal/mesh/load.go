@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
+
+	"vasterline.dev/vasterline/internal/udpio"
 )
 
 const (
@@ -22,7 +24,7 @@ type workerLoad struct {
 	intervalStart time.Duration
 	// These are totals of the current interval.
 	messageCount int
-	idleTime     time.Duration
+	delay        time.Duration
 	busyUntil    time.Duration
 	// offerCount is how many more sites the worker may offer to others in this interval.
 	offerCount int
@@ -30,16 +32,20 @@ type workerLoad struct {
 	// Other workers read these.
 	_      cpu.CacheLinePad
 	isBusy atomic.Bool
-	// meanIdleTime is the moving average of idleTime.
-	meanIdleTime atomic.Int64
-	_            cpu.CacheLinePad
+	// meanDelay is how long messages wait for the worker. Idle time would say less: a worker fills it
+	// with shorter turns long before it is overloaded.
+	meanDelay atomic.Int64
+	_         cpu.CacheLinePad
 }
 
 // recordMessages counts the messages of a batch, and starts the next interval when it is due.
-func (w *Worker) recordMessages(count int) {
+func (w *Worker) recordMessages(messages []udpio.Message) {
 	m := &w.load
+	for index := range messages {
+		m.delay += messages[index].Age
+	}
 	elapsed := w.now - m.intervalStart
-	if m.messageCount += count; elapsed < loadInterval {
+	if m.messageCount += len(messages); elapsed < loadInterval {
 		return
 	}
 	// Owners change with isBusy, so half of the rate keeps a worker busy.
@@ -54,6 +60,6 @@ func (w *Worker) recordMessages(count int) {
 		w.node.cores.AddBusy(-1)
 	}
 	m.isBusy.Store(w.now < m.busyUntil)
-	m.meanIdleTime.Store((m.meanIdleTime.Load() + int64(min(m.idleTime, loadInterval))) / 2)
-	m.intervalStart, m.messageCount, m.idleTime, m.offerCount = w.now, 0, 0, offersPerInterval
+	m.meanDelay.Store(int64(m.delay) / int64(max(m.messageCount, 1)))
+	m.intervalStart, m.messageCount, m.delay, m.offerCount = w.now, 0, 0, offersPerInterval
 }

@@ -18,9 +18,11 @@ const (
 	// starts after ownerChangeGap, so that its packets do not overtake the previous owner's there.
 	ownerChangeGap = time.Millisecond
 
-	// An owner offers up to offersPerInterval sites to workers with at least minIdleSurplus more idle time.
+	// An owner offers up to offersPerInterval peers to workers whose messages wait much less than its own.
+	// It offers neighbors only from a wait of overloadDelay on, because a site receives all sequence spaces
+	// in order and needs no ownerChangeGap.
 	offersPerInterval = 16
-	minIdleSurplus    = loadInterval / 16
+	overloadDelay     = 2 * time.Millisecond
 )
 
 // peerSlot is one worker's state for sending to a peer.
@@ -32,6 +34,8 @@ type peerSlot struct {
 	// The worker has had byteCount bytes for the peer in the load interval from intervalStart.
 	intervalStart time.Duration
 	byteCount     uint32
+	// batchSize is the recent peak of the size of its GSO batches.
+	batchSize uint16
 	// directIntervalCount is what remains of minDirectTime.
 	directIntervalCount uint8
 	// owner is the index of the worker that sends this worker's packets.
@@ -86,20 +90,21 @@ func (w *Worker) reviewOwner(peer *Peer, slot *peerSlot) {
 	slot.owner, slot.intervalStart, slot.byteCount = uint8(owner.index), w.load.intervalStart, 0
 }
 
-// offerSite evens out the load, which the kernel's steering ignores. It follows a send, so the sites that
-// cost the most move first. Only sites move, because an edge receives all sequence spaces in order.
-func (w *Worker) offerSite(site *Peer) {
-	if w.load.offerCount--; w.node.owners == nil || !w.load.isBusy.Load() || site.getOwner() != w {
+// offerPeer evens out the load, which the kernel's steering ignores. It follows a send, so the peers that
+// cost the most move first.
+func (w *Worker) offerPeer(peer *Peer) {
+	ownDelay := time.Duration(w.load.meanDelay.Load())
+	if w.load.offerCount--; w.node.owners == nil || !w.load.isBusy.Load() || peer.getOwner() != w || peer.role != RoleSite && ownDelay < overloadDelay {
 		return
 	}
-	hasSurplus := func(other *Worker, surplus time.Duration) bool {
-		return other.load.isBusy.Load() && other.load.meanIdleTime.Load() > w.load.meanIdleTime.Load()+int64(surplus)
+	isFaster := func(other *Worker, factor float64) bool {
+		return other.load.isBusy.Load() && factor*float64(other.load.meanDelay.Load()) < float64(ownDelay)
 	}
-	// The random part makes the rate of moves proportional to the imbalance.
-	surplus := minIdleSurplus + w.node.drawDuration(2*minIdleSurplus)
-	if home := w.node.workers[site.getHomeWorker()]; hasSurplus(home, surplus-minIdleSurplus) {
-		w.node.owners[site.slotIndex].Store(home)
-	} else if other := w.node.workers[w.node.random.IntN(len(w.node.timerQueues))]; hasSurplus(other, surplus) {
-		w.node.owners[site.slotIndex].Store(other)
+	// The random part makes the rate of moves rise with the imbalance.
+	factor := 1.2 + 2*w.node.random.Float64()
+	if home := w.node.workers[peer.getHomeWorker()]; isFaster(home, factor-0.2) {
+		w.node.owners[peer.slotIndex].Store(home)
+	} else if other := w.node.workers[w.node.random.IntN(len(w.node.timerQueues))]; isFaster(other, factor) {
+		w.node.owners[peer.slotIndex].Store(other)
 	}
 }

@@ -75,23 +75,25 @@ type Peer struct {
 	peerKey
 	sessions atomic.Pointer[[]*peerSession] // oldest first
 	node     *Node
-	_        [24]byte
+	// The mutex guards the content of link.
+	link *link.Link
+	_    [16]byte
 
+	// Each GSO batch needs the fields up to timer, which share a cache line.
 	mutex       sync.Mutex
-	name        string
-	isLocal     bool
-	link        *link.Link
-	addresses   [wire.MaxProviders]Address
-	qualities   [wire.MaxProviders]link.Quality
 	lastHeardAt time.Duration
-	initiation  initiation
-	keyCopy     keyCopy
-	nextKeyID   uint8
-	isRemoved   bool
 	// staleAddresses are the providers not heard since a site's address changed on another one.
 	staleAddresses link.ProviderSet
+	timer          timer
 
-	timer timer
+	name       string
+	isLocal    bool
+	addresses  [wire.MaxProviders]Address
+	qualities  [wire.MaxProviders]link.Quality
+	initiation initiation
+	keyCopy    keyCopy
+	nextKeyID  uint8
+	isRemoved  bool
 }
 
 // Configure replaces the paths to the peer. Paths that remain keep their measurements.

@@ -13,7 +13,7 @@ import (
 const (
 	// maxMessagesPerSendTime bounds the error of a header's send time. Each message takes the kernel
 	// several microseconds, which the paths of the later ones would measure as delay.
-	maxMessagesPerSendTime = 8
+	maxMessagesPerSendTime = 32
 
 	// A send costs more than all other work on a packet. So a busy worker holds packets that are not
 	// expedited for up to this long, and those to one peer share a send (journal/peer-owners.md).
@@ -86,8 +86,16 @@ func (w *Worker) EndSealedRecord(keys *session.Session) {
 
 // SendRecord queues a copy of value.
 func (w *Worker) SendRecord(hop Hop, recordType wire.RecordType, value []byte) {
-	copy(w.BeginRecord(hop, recordType, len(value)), value)
-	w.EndRecord()
+	w.fillRecord(w.BeginRecord(hop, recordType, len(value)), value)
+}
+
+// fillRecord copies value to space, the result of BeginRecord, and ends the record.
+func (w *Worker) fillRecord(space, value []byte) {
+	if w.openBatch == nil {
+		copy(space, value)
+	} else {
+		w.openBatch.FillRecord(value)
+	}
 }
 
 // Flush seals and sends all of the worker's GSO batches, expedited ones first.
@@ -166,8 +174,8 @@ func (w *Worker) finishBatch(batch *outboundBatch) bool {
 			binary.BigEndian.PutUint32(batch.AppendRecord(wire.RecordPortOffset, wire.PortOffsetSize), offset)
 		}
 	}
-	if w.load.offerCount > 0 && peer.role == RoleSite && !hop.IsExpedited {
-		w.offerSite(peer)
+	if w.load.offerCount > 0 && !hop.IsExpedited {
+		w.offerPeer(peer)
 	}
 	w.startTimer(peer, pollAt)
 	batch.reserveCounters(keys, address, wire.Header{

@@ -157,7 +157,7 @@ func (w *Worker) beginTurn(messages []udpio.Message) {
 	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
 	w.batchStartedAt = w.now
 	if w.backbone != nil {
-		w.recordMessages(len(messages))
+		w.recordMessages(messages)
 	}
 	// A slow core has a backlog before it is busy, and may hold packets for as long as that delays them.
 	if w.holdLimit = backlog; w.output != nil {

@@ -40,16 +40,27 @@ type recordLocation struct {
 // moveTail makes room for a tag and the headers of the next datagram.
 func (l *recordLocation) moveTail(buffer []byte) {
 	if l.splitOffset > 0 {
-		tailOffset := l.splitOffset + splitGap
-		tailSize := copy(buffer[tailOffset:], buffer[l.splitOffset:l.end])
-		wire.PutRecordHeader(buffer[tailOffset-wire.RecordHeaderSize:], wire.RecordTail, tailSize)
+		l.putTail(buffer, buffer[l.splitOffset:l.end])
 	}
+}
+
+func (l *recordLocation) putTail(buffer, tail []byte) {
+	tailOffset := l.splitOffset + splitGap
+	copy(buffer[tailOffset:], tail)
+	wire.PutRecordHeader(buffer[tailOffset-wire.RecordHeaderSize:], wire.RecordTail, len(tail))
 }
 
 // Reset leaves one datagram without records.
 func (b *Batch) Reset(pool *Pool, datagramSize int) {
 	b.buffer, b.datagramSize, b.datagramCount, b.recordCount, b.pool = b.buffer[:0], datagramSize, 1, 0, pool
 	b.extend(wire.HeaderSize)
+}
+
+// Reserve saves the copies of growing to size bytes.
+func (b *Batch) Reserve(size int) {
+	if size > cap(b.buffer) {
+		b.buffer = b.pool.growBuffer(b.buffer, size)
+	}
 }
 
 // Release returns the buffer to the pool.
@@ -129,6 +140,15 @@ func (b *Batch) BeginRecord(recordType wire.RecordType, valueSize int) []byte {
 
 // EndRecord completes the record of the last BeginRecord.
 func (b *Batch) EndRecord() { b.lastRecord.moveTail(b.buffer) }
+
+// FillRecord copies value to the record of the last BeginRecord and completes it, without moving its tail.
+func (b *Batch) FillRecord(value []byte) {
+	if record := &b.lastRecord; record.splitOffset == 0 {
+		copy(b.buffer[record.start:], value)
+	} else {
+		record.putTail(b.buffer, value[copy(b.buffer[record.start:record.splitOffset], value):])
+	}
+}
 
 // EndSealedRecord is EndRecord for a wire.RecordRouted. Its payload gets the next ID of space, and
 // Seal encrypts it with keys.
