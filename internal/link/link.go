@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -66,7 +67,7 @@ type Link struct {
 	phase time.Duration
 	paths []*path
 	// pathsByProvider saves each datagram a cache miss on every other path.
-	pathsByProvider [wire.MaxProviders]*path
+	pathsByProvider [wire.MaxProviders]atomic.Pointer[path]
 	selection       Selection
 	// peerHealth counts failures of all paths at once, which say nothing about any one path.
 	peerHealth health.Health
@@ -156,15 +157,17 @@ func (l *Link) SetProviders(providers, drained ProviderSet) {
 		paths = append(paths, current)
 	}
 	l.paths = paths
-	clear(l.pathsByProvider[:])
+	for provider := range l.pathsByProvider {
+		l.pathsByProvider[provider].Store(nil)
+	}
 	for _, current := range paths {
-		l.pathsByProvider[current.provider] = current
+		l.pathsByProvider[current.provider].Store(current)
 	}
 }
 
 func (l *Link) findPath(provider wire.ProviderID) *path {
 	if int(provider) < len(l.pathsByProvider) {
-		return l.pathsByProvider[provider]
+		return l.pathsByProvider[provider].Load()
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh/spsc"
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -145,6 +146,12 @@ func (w *Worker) takeHandoffs() (hasMore bool) {
 	}
 	maxCount := maxItemsPerTurn / max(bits.OnesCount32(uint32(h.unreleased)), 1)
 	ready := h.unreleased
+	for index := range ready.drain {
+		for item := range w.node.workers[index].handoff.queues[w.index].Prefetch {
+			prefetch.Value(w.batches.getSlot(item.hop.Peer))
+		}
+	}
+	ready = h.unreleased
 	for index := range ready.drain {
 		producer, count := w.node.workers[index], 0
 		for item, value := w.peekItem(producer); item != nil; item, value = w.peekItem(producer) {

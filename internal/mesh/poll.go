@@ -37,7 +37,10 @@ func (w *Worker) pollDuePeers() {
 		message := <-node.handshaker.relayed
 		w.backbone.RelayDatagram(message.peer, message.datagram)
 	}
-	for _, peer := range w.duePeers {
+	for index, peer := range w.duePeers {
+		if index%vectorSize == 0 && w.recordPrefetcher != nil {
+			prefetchPolls(w.duePeers[index:min(index+vectorSize, len(w.duePeers))])
+		}
 		w.pollPeer(peer)
 	}
 	clear(w.duePeers)

@@ -115,7 +115,10 @@ func (w *Worker) sendDueBatches() {
 	}
 	w.now = w.node.Now()
 	finished := w.batches.due[:0]
-	for _, batch := range w.batches.due {
+	for index, batch := range w.batches.due {
+		if index%vectorSize == 0 && w.recordPrefetcher != nil {
+			w.prefetcher.prefetchBatches(w.index, w.batches.due[index:min(index+vectorSize, len(w.batches.due))])
+		}
 		w.batches.closeBatch(batch)
 		switch {
 		case !w.finishBatch(batch):

@@ -49,6 +49,12 @@ type BackboneHandler interface {
 	RecordReception(peer *Peer, reception link.Reception) (isCongested bool)
 }
 
+// RecordPrefetcher is a Handler with more state than a core's cache holds.
+type RecordPrefetcher interface {
+	// PrefetchRecords gets the customer packets that HandleRecord will get next. It must change nothing.
+	PrefetchRecords(records []Record)
+}
+
 // Worker holds buffers and lanes that one goroutine uses at a time.
 type Worker struct {
 	node    *Node
@@ -57,6 +63,9 @@ type Worker struct {
 	handler Handler
 	// backbone is nil in an edge.
 	backbone BackboneHandler
+	// Unless recordPrefetcher is nil, the worker prefetches its own state too.
+	recordPrefetcher RecordPrefetcher
+	prefetcher       prefetcher
 	// timers is nil in a worker that only sends.
 	timers *timerQueue
 	now    time.Duration
@@ -97,6 +106,7 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 	}
 	worker.sequencer = redundancy.NewSequencer(rand.Uint64()) // A seeded Environment may repeat after a restart.
 	worker.backbone, _ = handler.(BackboneHandler)
+	worker.recordPrefetcher, _ = handler.(RecordPrefetcher)
 	worker.batches.slots = []peerSlot{{owner: uint8(index)}}
 	if worker.backbone != nil {
 		worker.batches.slots = slices.Repeat(worker.batches.slots, slotCount)
@@ -128,10 +138,23 @@ func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
 		expeditedCount++
 	}
 	for _, part := range [...][]udpio.Message{messages[:expeditedCount], messages[expeditedCount:]} {
-		w.decoder.decodeMessages(w.node, part)
-		w.handleMessages(part, &w.decoder, receivedAt)
+		for vector := range slices.Chunk(part, vectorSize) {
+			w.decodeVector(vector)
+			w.handleMessages(vector, &w.decoder, receivedAt)
+		}
 	}
 	return w.finishTurn()
+}
+
+func (w *Worker) decodeVector(messages []udpio.Message) {
+	// The records of a single message are few, or else mostly of one flow.
+	if w.recordPrefetcher == nil || len(messages) == 1 {
+		w.decoder.decodeMessages(w.node, messages)
+		return
+	}
+	w.prefetcher.prefetchMessages(&w.node.sessions, messages)
+	w.decoder.decodeMessages(w.node, messages)
+	w.prefetcher.prefetchRecords(w.recordPrefetcher, w.decoder.datagrams[:min(len(w.decoder.datagrams), 4*len(messages))])
 }
 
 func (w *Worker) beginTurn(messages []udpio.Message) {

@@ -23,7 +23,9 @@ type flowEntry struct {
 	egress      *neighbor
 	generation  uint64
 	connectedAt time.Duration
-	_           [16]byte
+	// aggregate is that of the last packet, for prefetching.
+	aggregate *aggregate
+	_         [8]byte
 }
 
 // destinationSite repeats the fields of Site that each packet reads.
@@ -44,6 +46,8 @@ type flowTable struct {
 	generation        uint64
 	config            *snapshot
 	trackerGeneration uint64
+	// These are the intermediate results of PrefetchRecords.
+	ingresses, egresses flowVector
 }
 
 // classifyFlow returns the decision on w.flow from the site source. entry is valid for policy.Forward.
@@ -77,7 +81,7 @@ func (w *worker) selectFlowEgress(packet *classifiedPacket) (egressChoice, bool)
 	if entry.generation = 0; ok && choice.aggregate != nil && choice.site == healthy {
 		egress := choice.aggregate.egress
 		if pops := packet.destination.PoPs; len(pops) > 0 && pops[0] == egress.id && !w.config.isPoPDrained(egress.id) {
-			entry.egress, entry.generation, entry.connectedAt = egress, generation, choice.connectedAt
+			entry.aggregate, entry.egress, entry.generation, entry.connectedAt = choice.aggregate, egress, generation, choice.connectedAt
 		}
 	}
 	return choice, ok

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -96,3 +97,22 @@ func (f *flow) measureRate(now time.Duration) {
 // FlowReference lets the packets of a known flow pass without a lock or a search. One goroutine keeps it
 // between calls of AdmitPacket. It may be zero, outdated, or that of another flow.
 type FlowReference struct{ flow *flow }
+
+// Prefetch starts to load what AdmitPacket needs of the flow.
+func (r FlowReference) Prefetch() {
+	if r.flow != nil {
+		prefetch.Fields(&r.flow.flowKey, &r.flow.isFlooding)
+	}
+}
+
+// PrefetchRoute follows Prefetch, for the route of the flow.
+func (r FlowReference) PrefetchRoute(workerIndex int) {
+	if r.flow != nil {
+		state := r.flow.route.Load()
+		prefetch.Line(state)
+		prefetch.Line(&state.workers[workerIndex].creditBytes)
+	}
+}
+
+// Prefetch starts to load what AdmitPacket needs of r.
+func (r *Routes) Prefetch() { prefetch.Line(&r.states[0]) }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type keyTable struct {
 type laneKey struct {
 	mutex       sync.Mutex
 	aead        cipher.AEAD
+	aeadState   prefetch.Object
 	nextCounter uint64
 	window      Window
 }
@@ -54,7 +56,8 @@ func (t *keyTable) getKey(purpose uint8, lane wire.Lane) *laneKey {
 	}
 	slot := &t.lanes[lane].Load()[purpose]
 	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, &laneKey{aead: deriveAEAD(t.secret[:], purpose, lane)})
+		aead := deriveAEAD(t.secret[:], purpose, lane)
+		slot.CompareAndSwap(nil, &laneKey{aead: aead, aeadState: prefetch.FindObject(aead)})
 	}
 	return slot.Load()
 }

@@ -140,16 +140,22 @@ func (h *Header) Follows(previous *Header) bool {
 	return h.Counter == previous.Counter+1 && h.Session == previous.Session && h.Provider == previous.Provider && h.Lane == previous.Lane
 }
 
+// ParseLane returns two fields of a datagram with at least HeaderSize bytes.
+func ParseLane(datagram []byte) (ProviderID, Lane) {
+	return ProviderID(datagram[LaneOffset] >> 5), Lane(datagram[LaneOffset] % LaneCount)
+}
+
 // ParseHeader returns the header of a DatagramData and the bytes between it and the tag.
 func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
 	if len(datagram) < HeaderSize+TagSize || ParseDatagramType(datagram) != DatagramData {
 		return Header{}, nil, false
 	}
+	provider, lane := ParseLane(datagram)
 	return Header{
 		IsDeferrable: IsDeferrable(datagram),
 		AckRequest:   AckRequest(datagram[0] & 3),
-		Provider:     ProviderID(datagram[LaneOffset] >> 5),
-		Lane:         Lane(datagram[LaneOffset] % LaneCount),
+		Provider:     provider,
+		Lane:         lane,
 		Session:      binary.BigEndian.Uint32(datagram[SessionOffset:]),
 		Counter:      getUint48(datagram[6:]),
 		SendTime:     Timestamp(binary.BigEndian.Uint32(datagram[12:])),

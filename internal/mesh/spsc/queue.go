@@ -130,9 +130,24 @@ func (q *Queue[Header]) Poll() bool {
 	if q.availableCount = q.publishedCount.Load(); q.availableCount == q.head.count {
 		return false
 	}
-	prefetch.Value(&q.head.chunk.items[q.head.index])
-	prefetch.ForRead(q.head.chunk.data[q.head.offset:][:1])
+	items := q.listAvailable()
+	prefetch.Fields(&items[0], &items[len(items)-1])
 	return true
+}
+
+// listAvailable returns the available items of the head's chunk. Any after its endOfChunk are zero.
+func (q *Queue[Header]) listAvailable() []item[Header] {
+	items := q.head.chunk.items[q.head.index:]
+	return items[:min(uint64(len(items)), q.availableCount-q.head.count)]
+}
+
+// Prefetch starts to load the bytes of the first available items, and yields their headers.
+func (q *Queue[Header]) Prefetch(yield func(*Header) bool) {
+	items, size := q.listAvailable(), 0
+	for index := 0; index < len(items) && items[index].size != endOfChunk && yield(&items[index].header); index++ {
+		size += items[index].size
+	}
+	prefetch.ForRead(q.head.chunk.data[q.head.offset:][:min(size, prefetchSize)])
 }
 
 // Peek returns the oldest available item, or a nil header. It is valid until Release.
@@ -146,11 +161,9 @@ func (q *Queue[Header]) Peek() (*Header, []byte) {
 	}
 	oldest := &head.chunk.items[head.index]
 	// Loading beyond the available items would take lines from the producer.
-	size := oldest.size
 	if head.count+1 < q.availableCount {
-		size += max(head.chunk.items[head.index+1].size, 0)
+		prefetch.ForRead(head.chunk.data[head.offset+oldest.size:][:max(head.chunk.items[head.index+1].size, 0)])
 	}
-	prefetch.ForRead(head.chunk.data[head.offset:][:size])
 	return &oldest.header, head.chunk.data[head.offset:][:oldest.size]
 }
 

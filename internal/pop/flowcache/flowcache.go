@@ -5,6 +5,8 @@ package flowcache
 import (
 	"math/rand/v2"
 	"slices"
+
+	"vasterline.dev/vasterline/internal/prefetch"
 )
 
 const (
@@ -67,5 +69,12 @@ func (t *Table[Entry]) doubleSize() {
 				*t.addEntry(label) = previous.entries[set][way]
 			}
 		}
+	}
+}
+
+// PrefetchSet starts to load what FindEntry searches for label.
+func (t *Table[Entry]) PrefetchSet(label uint32) {
+	if len(t.labels) > 0 {
+		prefetch.Line(&t.labels[int(label)&(len(t.labels)-1)])
 	}
 }
