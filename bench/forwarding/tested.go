@@ -22,6 +22,7 @@ import (
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/bench/internal/harness"
+	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/namespace"
 	"vasterline.dev/vasterline/internal/pop"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -48,6 +49,7 @@ type statistics struct {
 // runTestedPoP runs a pop.Node alone in its process. Each line of its input says whether updates
 // are on, and is answered with its statistics.
 func runTestedPoP(ctx context.Context, settings *settings) error {
+	hugepage.AdviseHeap(settings.coreCount)
 	options := pop.Options{
 		ID: testedPoP, Member: wire.MemberIndex(settings.memberIndex), PrivateKey: getPrivateKey(getMemberName(settings.memberIndex)), Ports: map[string]netip.AddrPort{},
 		WorkerCount: settings.coreCount, WakeInterval: settings.wakeInterval, DisableOffload: settings.disableOffload,

@@ -15,6 +15,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/pop"
@@ -102,9 +103,11 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		}
 		defer endpoint.Close()
 		_, memberIndex, _ := vasterlinev1.ParseNodeName(enrollment.Name)
+		workerCount := cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), wire.MaxWorkers))
+		hugepage.AdviseHeap(workerCount)
 		forwarder, err := pop.New(pop.Options{
 			ID: wire.PoPID(enrollment.PopId), Member: wire.MemberIndex(memberIndex), PrivateKey: noiseKey, WireGuardKey: wireGuardKey, Ports: dataPorts,
-			WorkerCount:  cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), wire.MaxWorkers)),
+			WorkerCount:  workerCount,
 			WakeInterval: config.WakeInterval, DisableOffload: config.DisableOffload, Listen: p.listenUDP, Logger: p.logger,
 		})
 		if err != nil {
