@@ -17,6 +17,8 @@ const (
 	busyMessageRate = 25_000
 	minBusyTime     = 250 * time.Millisecond
 	turnInterval    = 200 * time.Microsecond
+	// maxCountedDelay keeps the backlog of one stall from moving many peers.
+	maxCountedDelay = 6 * time.Millisecond
 )
 
 // workerLoad measures one worker, in intervals.
@@ -25,6 +27,7 @@ type workerLoad struct {
 	// These are totals of the current interval.
 	messageCount int
 	delay        time.Duration
+	idleTime     time.Duration
 	busyUntil    time.Duration
 	// offerCount is how many more sites the worker may offer to others in this interval.
 	offerCount int
@@ -32,10 +35,10 @@ type workerLoad struct {
 	// Other workers read these.
 	_      cpu.CacheLinePad
 	isBusy atomic.Bool
-	// meanDelay is how long messages wait for the worker. Idle time would say less: a worker fills it
-	// with shorter turns long before it is overloaded.
-	meanDelay atomic.Int64
-	_         cpu.CacheLinePad
+	// slack is the moving average of idleTime, less the mean delay of messages. Either alone is blind: the
+	// idle time ends well before a worker is overloaded, and the delay rises only then.
+	slack atomic.Int64
+	_     cpu.CacheLinePad
 }
 
 // recordMessages counts the messages of a batch, and starts the next interval when it is due.
@@ -60,6 +63,7 @@ func (w *Worker) recordMessages(messages []udpio.Message) {
 		w.node.cores.AddBusy(-1)
 	}
 	m.isBusy.Store(w.now < m.busyUntil)
-	m.meanDelay.Store(int64(m.delay) / int64(max(m.messageCount, 1)))
-	m.intervalStart, m.messageCount, m.delay, m.offerCount = w.now, 0, 0, offersPerInterval
+	slack := min(m.idleTime, loadInterval) - min(m.delay/time.Duration(max(m.messageCount, 1)), maxCountedDelay)
+	m.slack.Store((3*m.slack.Load() + int64(slack)) / 4)
+	m.intervalStart, m.messageCount, m.delay, m.idleTime, m.offerCount = w.now, 0, 0, 0, offersPerInterval
 }

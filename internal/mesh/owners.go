@@ -18,11 +18,11 @@ const (
 	// starts after ownerChangeGap, so that its packets do not overtake the previous owner's there.
 	ownerChangeGap = time.Millisecond
 
-	// An owner offers up to offersPerInterval peers to workers whose messages wait much less than its own.
-	// It offers neighbors only from a wait of overloadDelay on, because a site receives all sequence spaces
-	// in order and needs no ownerChangeGap.
+	// An owner offers up to offersPerInterval peers to workers with at least minSlackSurplus more slack. It offers
+	// neighbors only below overloadSlack, because a site receives all sequence spaces in order and needs no ownerChangeGap.
 	offersPerInterval = 16
-	overloadDelay     = 2 * time.Millisecond
+	minSlackSurplus   = time.Millisecond
+	overloadSlack     = -maxCountedDelay / 2
 )
 
 // peerSlot is one worker's state for sending to a peer.
@@ -93,18 +93,18 @@ func (w *Worker) reviewOwner(peer *Peer, slot *peerSlot) {
 // offerPeer evens out the load, which the kernel's steering ignores. It follows a send, so the peers that
 // cost the most move first.
 func (w *Worker) offerPeer(peer *Peer) {
-	ownDelay := time.Duration(w.load.meanDelay.Load())
-	if w.load.offerCount--; w.node.owners == nil || !w.load.isBusy.Load() || peer.getOwner() != w || peer.role != RoleSite && ownDelay < overloadDelay {
+	slack := time.Duration(w.load.slack.Load())
+	if w.load.offerCount--; w.node.owners == nil || !w.load.isBusy.Load() || peer.getOwner() != w || peer.role != RoleSite && slack > overloadSlack {
 		return
 	}
-	isFaster := func(other *Worker, factor float64) bool {
-		return other.load.isBusy.Load() && factor*float64(other.load.meanDelay.Load()) < float64(ownDelay)
+	hasSurplus := func(other *Worker, surplus time.Duration) bool {
+		return other.load.isBusy.Load() && time.Duration(other.load.slack.Load()) > slack+surplus
 	}
-	// The random part makes the rate of moves rise with the imbalance.
-	factor := 1.2 + 2*w.node.random.Float64()
-	if home := w.node.workers[peer.getHomeWorker()]; isFaster(home, factor-0.2) {
+	// The random part makes the rate of moves proportional to the imbalance.
+	surplus := w.node.drawDuration(maxCountedDelay)
+	if home := w.node.workers[peer.getHomeWorker()]; hasSurplus(home, surplus) {
 		w.node.owners[peer.slotIndex].Store(home)
-	} else if other := w.node.workers[w.node.random.IntN(len(w.node.timerQueues))]; isFaster(other, factor) {
+	} else if other := w.node.workers[w.node.random.IntN(len(w.node.timerQueues))]; hasSurplus(other, minSlackSurplus+surplus) {
 		w.node.owners[peer.slotIndex].Store(other)
 	}
 }

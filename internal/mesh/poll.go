@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -37,14 +38,17 @@ func (w *Worker) pollDuePeers() {
 		message := <-node.handshaker.relayed
 		w.backbone.RelayDatagram(message.peer, message.datagram)
 	}
-	for index, peer := range w.duePeers {
+	count := len(w.duePeers)
+	if w.load.isBusy.Load() { // The heartbeats of all sites are due together, and voice must not wait for them.
+		count = min(count, max(vectorSize/2, count/8))
+	}
+	for index, peer := range w.duePeers[:count] {
 		if index%vectorSize == 0 && w.recordPrefetcher != nil {
 			prefetchPolls(w.duePeers[index:min(index+vectorSize, len(w.duePeers))])
 		}
 		w.pollPeer(peer)
 	}
-	clear(w.duePeers)
-	w.duePeers = w.duePeers[:0]
+	w.duePeers = slices.Delete(w.duePeers, 0, count)
 
 	if version := node.Monitor.PortVersion(); version != node.polledPortVersion.Load() && version != node.polledPortVersion.Swap(version) {
 		for _, peer := range node.listPeers() {

@@ -59,9 +59,9 @@ func (s *socketSource) receiveMessages(mayWait bool) ([]udpio.Message, error) {
 	w := s.worker
 	timeout := s.wakeAt - w.node.Now()
 	switch {
-	case !mayWait || timeout <= 0:
+	case !mayWait || timeout <= 0 || len(w.duePeers) > 0:
 	case s.pacer != nil && w.load.isBusy.Load():
-		s.pacer.PauseBetweenReads(turnInterval)
+		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval)
 	default:
 		w.handoff.isWaiting.Store(true)
 		defer w.handoff.isWaiting.Store(false)

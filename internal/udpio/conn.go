@@ -23,8 +23,6 @@ const (
 	// targetReadSize is how many bytes one read should return, so that a batch stays in the L2 cache
 	// and expedited messages wait for little other work.
 	targetReadSize = 128 << 10
-	// maxOrdinaryCount bounds the GRO batches of one read that are not expedited, to about 0.4 ms of work.
-	maxOrdinaryCount = 56
 	// minClockStep is above the usual time between the wall and monotonic readings of time.Now.
 	minClockStep = 200 * time.Microsecond
 )
@@ -144,8 +142,6 @@ func (c *socketConn) readByPriority(expeditedIndexes, ordinaryIndexes []int) err
 	err := c.readSockets(expeditedIndexes, reservedCount)
 	if c.hasBacklog {
 		unusedCount = c.reader.FreeCount() - reservedCount
-	} else if options := &c.group.options; options.SeparateExpedited && !options.DisableOffload && options.WakeInterval == 0 {
-		unusedCount = max(c.reader.FreeCount()-maxOrdinaryCount, 0)
 	}
 	return cmp.Or(err, c.readSockets(ordinaryIndexes, unusedCount))
 }

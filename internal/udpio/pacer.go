@@ -11,7 +11,7 @@ import (
 // would make it 10 ms.
 const yieldInterval = time.Millisecond
 
-func (c *socketConn) PauseBetweenReads(interval time.Duration) {
+func (c *socketConn) PauseBetweenReads(interval time.Duration) time.Duration {
 	if c.lastWakeTime.Sub(c.lastYieldTime) >= yieldInterval {
 		c.lastYieldTime = c.lastWakeTime
 		runtime.Gosched()
@@ -20,9 +20,11 @@ func (c *socketConn) PauseBetweenReads(interval time.Duration) {
 	delay := max(interval, wakeInterval) - time.Since(c.lastWakeTime)
 	switch {
 	case delay <= 0 || c.hasBacklog || c.hasPending:
+		return 0
 	case wakeInterval > interval:
 		c.poller.Sleep(delay)
 	default:
 		mmsg.SleepThread(delay)
 	}
+	return delay
 }

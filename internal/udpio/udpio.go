@@ -57,8 +57,8 @@ type BufferSelector interface {
 // Pacer is a Conn for a worker that is too busy to be woken for each message.
 type Pacer interface {
 	// PauseBetweenReads sleeps until interval after the last Receive, unless that has left messages
-	// behind. Neither messages nor Wake need end it.
-	PauseBetweenReads(interval time.Duration)
+	// behind, and returns for how long. Neither messages nor Wake need end it.
+	PauseBetweenReads(interval time.Duration) time.Duration
 }
 
 // Rebinder is a Conn with one socket per address, which it can replace. Any goroutine may call it.
