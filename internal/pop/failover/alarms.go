@@ -16,7 +16,7 @@ const (
 	// Symptoms at two PoPs within correlationWindow are taken to have one cause, such as a cable cut.
 	correlationWindow = 500 * time.Millisecond
 	// A route that carried a packet within busyDuration soon gets its own notice of a failure.
-	busyDuration = 50 * time.Millisecond
+	busyDuration = 100 * time.Millisecond
 )
 
 // alarms extends one link's failure to the routes that may share its cause, so that traffic does not
@@ -120,11 +120,17 @@ func (t *Tracker) HandleUndrain(now time.Duration, pop wire.PoPID) {
 func (t *Tracker) doubtPoP(now time.Duration, pop wire.PoPID) {
 	t.getPoP(pop).doubtedUntil = now + doubtDuration
 	for _, route := range t.routes {
-		if route.ContainsPoP(pop) && (pop != t.self || getAge(&route.lastUsedAt, now) > busyDuration) &&
+		if route.ContainsPoP(pop) && (pop != t.self || !route.isMonitored(now)) &&
 			t.lowerGrade(now, route, Grade{health.NoFault, health.Unconfirmed}) {
 			route.unansweredCount = 0 // A reply that is under way will be ignored.
 		}
 	}
+}
+
+// isMonitored reports whether a failure of the route is about to cause its own notice. That of a route
+// which a hedge has only just begun to use takes a round trip longer.
+func (t *Target) isMonitored(now time.Duration) bool {
+	return getAge(&t.lastUsedAt, now) <= busyDuration && getAge(&t.busySince, now) > correlationWindow
 }
 
 // gradeNewRoute returns the grade of a route that has not been probed.

@@ -65,6 +65,9 @@ func (t *Tracker) RecordUse(now time.Duration, route *Target) (wire.Probe, bool)
 	if getAge(&route.lastUsedAt, now) > retryInterval {
 		delay = sparseProbeDelay
 	}
+	if getAge(&route.lastUsedAt, now) > busyDuration {
+		route.busySince.Store(int64(now))
+	}
 	refreshTime(&route.lastUsedAt, now)
 	if getAge(&route.nextProbeAt, now) < delay {
 		return wire.Probe{}, false

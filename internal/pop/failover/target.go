@@ -21,8 +21,8 @@ const (
 // PoP to a site.
 type Target struct {
 	// Forwarding accesses these without the Tracker's mutex.
-	grade                             atomic.Uint32
-	neededAt, lastUsedAt, nextProbeAt atomic.Int64
+	grade                                        atomic.Uint32
+	neededAt, lastUsedAt, busySince, nextProbeAt atomic.Int64
 	// loweredAt is when the grade last fell. Replies to earlier probes say nothing.
 	loweredAt atomic.Int64
 
