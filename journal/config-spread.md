@@ -83,5 +83,6 @@ needed one. It opened its gate after 1.75 s and ignored a deny rule indefinitely
 3. It repeats its other initiations at once, instead of after their backoff.
 
 Five topologies then had the revision after 0.77 to 1.71 s, too close to the timeout. A trace showed a wait for the scheduled probe that confirms
-a relayed handshake. Sending that at once gave 0.62 to 1.41 s. A retransmission tries at most 32 PoPs, so if only one of 119 reaches the
-restarted PoP, the search can still outlast the gate.
+a relayed handshake. Sending that at once gave 0.62 to 1.41 s. A retransmission tried at most 32 PoPs, so if only one of 119 reached the
+restarted PoP, success within the gate was a matter of luck. Each response is now relayed through every PoP once. With 120 PoPs, one receiver and one sender,
+the revision arrived after 0.70 s instead of 1.30 s (one run each; it takes 3 minutes, so it is not a test).
