@@ -57,6 +57,7 @@ func (t *Tracker) updateSite(now time.Duration, site *Target, reason health.Reas
 	if site.Grade().Fault == health.Unconfirmed && reason < health.HeldDown {
 		return
 	}
+	t.addPending(site) // A reply that overtook this one may have ended the probes.
 	if t.lowerGrade(now, site, grade); reason != health.Unresponsive {
 		t.setGrade(site, grade)
 	}
