@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"vasterline.dev/vasterline/internal/scheduler"
@@ -32,7 +33,9 @@ func (l *Link) admitOrRetry(now time.Duration, request scheduler.Request, action
 		return true
 	}
 	retryAt := max(l.monitor.Scheduler.GetRetryTime(&l.account, request), now)
-	actions.pollBy(RoundUpToSlowTick(min(retryAt, now+maxRetryInterval)))
+	// Without jitter, the same link would be first at every retry.
+	jitter := time.Duration(rand.NewPCG(uint64(l.phase), uint64(now)).Uint64() % uint64(SlowTick))
+	actions.pollBy(min(retryAt+Tick, now+maxRetryInterval) + jitter)
 	return false
 }
 

@@ -91,11 +91,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.AckRequest <= state.request {
 		return Never
 	}
-	dueAt := now + ackDelays[header.AckRequest]
-	if header.AckRequest != wire.AckImmediate && l.monitor.Scheduler.IsOverloaded(now) {
-		dueAt += SlowTick // The peer allows overloadDelay.
-	}
-	if state.request == wire.AckNone || dueAt < state.ackDueAt {
+	if dueAt := now + ackDelays[header.AckRequest]; state.request == wire.AckNone || dueAt < state.ackDueAt {
 		state.ackDueAt = dueAt
 	}
 	state.request = header.AckRequest

@@ -80,6 +80,8 @@ type Link struct {
 	account             scheduler.Account
 	// skippedTurnEndsAt bounds the time until which an overload has postponed scheduled probes.
 	skippedTurnEndsAt time.Duration
+	// isOverloaded means that either node was at the last Poll.
+	isOverloaded atomic.Bool
 	// activeAt is when either end last needed fast failure detection.
 	activeAt time.Duration
 	// readAt is the argument of the last Poll, and lastArrivalAt the latest Reception.ArrivedAt.

@@ -79,6 +79,7 @@ func (a *Actions) addBurst(provider wire.ProviderID, datagramCount int, request 
 // that is late blames no peer for what it has yet to read. The caller must send the probes at once.
 func (l *Link) Poll(now, readAt time.Duration, actions *Actions) {
 	l.readAt = readAt
+	l.isOverloaded.Store(l.peerSchedulingDelay >= overloadDelay || l.monitor.Scheduler.IsOverloaded(now))
 	*actions = Actions{NextPollAt: l.updateCheck(now)}
 	l.planCheck(now, actions)
 	actions.pollBy(l.updateSelection(now))

@@ -47,10 +47,10 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 		actions.Relayed.DatagramCount = 1
 	}
 	isDue, nextSlot := now >= current.nextProbeAt, l.getNextSlot(now, current, l.profile.ProbeInterval)
-	if skipped := l.getProbeInterval(now) - l.profile.ProbeInterval; isDue || current.nextProbeAt > nextSlot+l.profile.ProbeInterval {
-		if current.nextProbeAt = nextSlot + skipped; skipped > 0 {
-			l.skippedTurnEndsAt = now + 2*BackboneProbeInterval
-		}
+	if interval := l.getProbeInterval(now); isDue && interval > l.profile.ProbeInterval { // All paths share one poll.
+		current.nextProbeAt, l.skippedTurnEndsAt = l.getNextSlot(now, l.paths[0], interval), now+interval
+	} else if isDue || current.nextProbeAt > now+2*l.profile.ProbeInterval {
+		current.nextProbeAt = nextSlot
 	}
 	actions.pollBy(current.nextProbeAt)
 	switch {

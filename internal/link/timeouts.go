@@ -75,8 +75,17 @@ func (l *Link) getStallAllowance(now time.Duration) time.Duration {
 	return stallFactor * max(l.getSchedulingDelay(now)-toleratedSchedulingDelay, 0)
 }
 
+// GetTick returns the resolution to which the caller should round up the link's deadlines. A poll costs
+// more than a datagram, so an overload leaves each link ten a second. It is safe for concurrent use.
+func (l *Link) GetTick() time.Duration {
+	if l.isOverloaded.Load() {
+		return 2 * SlowTick
+	}
+	return Tick
+}
+
 func (l *Link) getOverloadMargin() time.Duration {
-	if l.peerSchedulingDelay >= overloadDelay || l.monitor.Scheduler.IsOverloaded(l.readAt) {
+	if l.isOverloaded.Load() {
 		return overloadDelay
 	}
 	return 0

@@ -24,6 +24,7 @@ type receiveRun struct {
 	reception      link.Reception
 	acks           ackSet
 	ackedProviders link.ProviderSet
+	isShed         bool
 }
 
 func (r *receiveRun) isRelayed() bool { return !r.source.Remote.IsValid() }
@@ -127,6 +128,9 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 		return drop.CopiedKey
 	}
 	reception := &run.reception
+	if reception.DatagramCount == 0 && !run.isRelayed() {
+		run.isShed = w.shouldShed(run.session, header)
+	}
 	header.AckRequest = max(header.AckRequest, reception.Header.AckRequest)
 	reception.Header = header
 	reception.DatagramCount++
@@ -178,6 +182,8 @@ func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, valu
 		return drop.None
 	case recordType == wire.RecordPadding || run.isRelayed():
 		return drop.None
+	case run.isShed && recordType != wire.RecordStatus:
+		return drop.ReceiveOverflow
 	case recordType == wire.RecordHead || recordType == wire.RecordTail:
 		return w.receivePart(run, recordType == wire.RecordHead, value)
 	}

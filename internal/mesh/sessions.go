@@ -8,6 +8,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -45,6 +46,7 @@ type peerSession struct {
 	response   []byte
 
 	splitRecords reassembler
+	delayFloors  [wire.MaxProviders]delayFloor
 }
 
 // sessionTable finds the session or handshake that a datagram belongs to.

@@ -35,7 +35,8 @@ func (q *timerQueue) schedule(peer *Peer, deadline time.Duration) (needsWake boo
 	if deadline == link.Never {
 		return false
 	}
-	rounded := int64((deadline + link.Tick - 1).Truncate(link.Tick))
+	tick := peer.link.GetTick()
+	rounded := int64((deadline + tick - 1).Truncate(tick))
 	if queued := peer.timer.deadline.Load(); queued != 0 && queued <= rounded {
 		return false
 	}

@@ -215,9 +215,9 @@ func (w *Worker) finishTurn() time.Duration {
 	return min(w.timers.planWake(wakeAt), sendAt)
 }
 
-// schedulePoll polls peer by deadline: in this batch if the deadline has passed.
+// schedulePoll polls peer by deadline: in this batch if the deadline has passed and neither node is overloaded.
 func (w *Worker) schedulePoll(peer *Peer, deadline time.Duration) {
-	if deadline > w.now {
+	if deadline > w.now || peer.link.GetTick() > link.Tick {
 		w.startTimer(peer, deadline)
 	} else if count := len(w.duePeers); count == 0 || w.duePeers[count-1] != peer {
 		w.duePeers = append(w.duePeers, peer)

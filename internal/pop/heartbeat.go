@@ -56,7 +56,7 @@ func (n *Node) selectHeartbeatPeers() {
 
 // takeHeartbeatSite returns the next edge within maxRoundTrip, or nil. Only calls need one.
 func (n *Node) takeHeartbeatSite(maxRoundTrip time.Duration) *mesh.Peer {
-	if maxRoundTrip <= 0 || !n.mesh.Monitor.HasExpeditedTraffic(n.mesh.Now()) {
+	if now := n.mesh.Now(); maxRoundTrip <= 0 || !n.mesh.Monitor.HasExpeditedTraffic(now) || n.mesh.Monitor.Scheduler.IsOverloaded(now) {
 		return nil
 	}
 	isUnsuitable := func(path link.Measurement) bool {

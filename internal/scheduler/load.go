@@ -14,7 +14,9 @@ const (
 	loadTimeConstant = 2 * time.Second
 	// Up to toleratedLoad of the time, late is what occasional stalls make a node.
 	toleratedLoad = 0.2
-	minRateShare  = 0.1
+	// One stall counts for at most maxCountedStall, which keeps it under toleratedLoad.
+	maxCountedStall = 400 * time.Millisecond
+	minRateShare    = 0.1
 )
 
 // loadEstimator averages the fraction of time that a node is late. Unlike the peak delay, it tells a
@@ -41,7 +43,7 @@ func (s *Scheduler) RecordDelay(now, delay time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	elapsed := max(now-e.updatedAt, 0)
-	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(min(delay-toleratedDelay, elapsed))
+	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(min(delay-toleratedDelay, elapsed, maxCountedStall))
 	e.updatedAt += elapsed
 	e.toleratedAt.Store(int64(e.updatedAt) + int64(math.Log(e.load/toleratedLoad)*float64(loadTimeConstant)))
 }

@@ -31,8 +31,8 @@ var priorities = [PriorityCount]struct {
 	name       string
 	burstShare float64
 }{
-	Background:  {"background", 0.1},
-	Measurement: {"measurement", 0.6},
+	Background:  {"background", 0.03},
+	Measurement: {"measurement", 0.1},
 	Transfer:    {"transfer", 0.65},
 	Detection:   {"detection", 0.7},
 	Repair:      {"repair", 1},
@@ -59,9 +59,15 @@ func (r Request) getBurstShare() float64 {
 	return share - r.Demotion*(share-priorities[r.Priority-1].burstShare)
 }
 
-func (r Request) getCost() int {
-	if r.Priority == Background {
-		return 2 * r.DatagramCount
+// MeasurementCost is the charge for one datagram of Measurement. Most leave in bursts, which cost one system call.
+const MeasurementCost = 0.4
+
+func (r Request) getCost() float64 {
+	switch r.Priority {
+	case Background:
+		return 2 * float64(r.DatagramCount)
+	case Measurement:
+		return MeasurementCost * float64(r.DatagramCount)
 	}
-	return r.DatagramCount
+	return float64(r.DatagramCount)
 }

@@ -142,6 +142,6 @@ func (b *tokenBucket) hasTokens(now time.Duration, burstShare float64) bool {
 	return float64(b.fullAt-now) < burstShare*float64(BurstDuration)
 }
 
-func (b *tokenBucket) spendTokens(now time.Duration, count int, rate float64) {
-	b.fullAt = max(b.fullAt, now) + time.Duration(float64(count)*float64(time.Second)/rate)
+func (b *tokenBucket) spendTokens(now time.Duration, count, rate float64) {
+	b.fullAt = max(b.fullAt, now) + time.Duration(count*float64(time.Second)/rate)
 }

@@ -23,11 +23,11 @@ func newAccounts(s *Scheduler, count int, class PeerClass) []Account {
 func TestRandomRequestsStayUnderTheCeiling(t *testing.T) {
 	const duration, peerCount, maxCount = time.Minute, 119, 40
 	var s Scheduler
-	accounts, random, sentCount := newAccounts(&s, peerCount, IdlePoP), rand.New(rand.NewPCG(1, 0)), 0
+	accounts, random, sentCount := newAccounts(&s, peerCount, IdlePoP), rand.New(rand.NewPCG(1, 0)), 0.0
 	for now := start; now < start+duration; now += 100 * time.Microsecond {
 		request := Request{Priority(random.IntN(int(Periodic))), 1 + random.IntN(maxCount), random.Float64()}
 		if s.Admit(now, &accounts[random.IntN(peerCount)], request) {
-			sentCount += request.DatagramCount
+			sentCount += min(request.getCost(), float64(request.DatagramCount))
 		}
 	}
 	limit := (s.GetRate(start) + peerCount*LivenessRate) * (duration + BurstDuration).Seconds()
@@ -53,7 +53,7 @@ func TestEdgesWithinTheirGrantsStayUnderTheReceiveCeiling(t *testing.T) {
 
 func TestEachPriorityGetsWhatHigherOnesLeave(t *testing.T) {
 	const duration = 100 * time.Second
-	for lower, expectedRate := range map[Priority]float64{Background: BaseRate / 4, Measurement: BaseRate / 2, Detection: BaseRate / 2} {
+	for lower, expectedRate := range map[Priority]float64{Background: BaseRate / 4, Measurement: BaseRate / 2 / MeasurementCost, Detection: BaseRate / 2} {
 		var s Scheduler
 		var account Account
 		account.SetGrant(MaxReceiveRate)
@@ -61,7 +61,7 @@ func TestEachPriorityGetsWhatHigherOnesLeave(t *testing.T) {
 			for range 4 {
 				s.Admit(now, &account, Request{Priority: lower, DatagramCount: 1})
 			}
-			require.True(t, s.Admit(now, &account, Request{Priority: lower + 1, DatagramCount: 1}))
+			require.True(t, s.Admit(now, &account, Request{Priority: max(lower+1, Transfer), DatagramCount: 1}))
 		}
 		admittedCount, _ := s.CountDatagrams(lower)
 		assert.InEpsilon(t, expectedRate*duration.Seconds(), admittedCount, 0.1, lower)

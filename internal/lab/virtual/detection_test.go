@@ -26,14 +26,16 @@ type stallPattern struct{ period, minDuration, maxDuration time.Duration }
 type busyHost struct {
 	popWakeInterval time.Duration
 	patterns        []stallPattern
+	// cpu, if set, charges PoPs for each datagram.
+	cpu *sharedCPU
 }
 
 var (
-	lateHost = &busyHost{10 * time.Millisecond, []stallPattern{
+	lateHost = &busyHost{popWakeInterval: 10 * time.Millisecond, patterns: []stallPattern{
 		{500 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond},
 		{10 * time.Second, 40 * time.Millisecond, 100 * time.Millisecond},
 	}}
-	stallingHost = &busyHost{0, []stallPattern{{3 * time.Second, 50 * time.Millisecond, 300 * time.Millisecond}}}
+	stallingHost = &busyHost{patterns: []stallPattern{{3 * time.Second, 50 * time.Millisecond, 300 * time.Millisecond}}}
 )
 
 // busyConn stalls before and after it reads, and between the time stamp of a datagram and its send.
@@ -54,6 +56,9 @@ func (b *backbone) wrapBusyListen(processIndex int, isPoP bool) udpio.ListenFunc
 	return func(options udpio.Options) ([]udpio.Conn, error) {
 		conns, err := b.network.memory.Listen(options)
 		for index, conn := range conns {
+			if host.cpu != nil && isPoP {
+				conn = &meteredConn{Conn: conn, cpu: host.cpu}
+			}
 			wrapped := &busyConn{Conn: conn, patterns: host.patterns, seed: uint64(b.options.seed)<<32 + uint64(processIndex)}
 			if isPoP {
 				wrapped.wakeInterval = host.popWakeInterval

@@ -22,6 +22,8 @@ const (
 	// Poll visits every pending target under the mutex that all workers need. Its least interval per
 	// target is about fifty times the cost of that with cold caches.
 	pollIntervalPerTarget = 50 * time.Microsecond
+	// After maxRefusalsPerPoll the node is at its ceiling. The next poll starts at another target.
+	maxRefusalsPerPoll = 32
 )
 
 // ProbeRequest is a probe to send along Segments or, if that is empty, on any route to Egress.
@@ -132,7 +134,7 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 	defer t.mutex.Unlock()
 	t.earliestPollAt.Store(int64(now + time.Duration(len(t.pending))*pollIntervalPerTarget))
 	t.removeUnusedTargets(now)
-	nextPollAt := now + retryInterval
+	nextPollAt, refusedCount := now+retryInterval, 0
 	for polled := range t.pending {
 		if !polled.isSite() { // Its hold-down may have ended.
 			t.setGrade(polled, Grade{polled.health.GetReason(now), polled.Grade().Doubt})
@@ -140,13 +142,17 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 		if t.removeIfSettled(polled) || !t.isWorthProbing(now, polled) {
 			continue
 		}
-		if getAge(&polled.nextProbeAt, now) >= 0 && admitProbe(polled.request.Egress) {
+		if getAge(&polled.nextProbeAt, now) >= 0 {
+			if !admitProbe(polled.request.Egress) {
+				if refusedCount++; refusedCount == maxRefusalsPerPoll {
+					break
+				}
+				continue
+			}
 			t.detectTimeout(now, polled)
 			requests = append(requests, polled.buildRequest(now))
 		}
-		if nextProbeAt := time.Duration(polled.nextProbeAt.Load()); nextProbeAt > now { // A refused probe waits for the next poll.
-			nextPollAt = min(nextPollAt, max(nextProbeAt, now+timestampResolution))
-		}
+		nextPollAt = min(nextPollAt, max(time.Duration(polled.nextProbeAt.Load()), now+timestampResolution))
 	}
 	t.nextPollAt.Store(int64(nextPollAt))
 	return requests
