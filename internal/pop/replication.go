@@ -122,7 +122,7 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			continue
 		}
 		round, isNew := w.node.tracker.SearchDetours(w.Now(), egress.routes)
-		hasCopies, priority := packet.class.Service == wire.ServiceExpedited, scheduler.Measurement
+		hasCopies, priority := packet.class.Service == wire.ServiceExpedited, scheduler.Detection
 		if isNew && hasCopies { // Neither other classes nor many calls to one PoP may starve a call's search.
 			priority = scheduler.Repair
 		}
