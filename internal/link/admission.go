@@ -39,7 +39,9 @@ func (l *Link) admitOrRetry(now time.Duration, request scheduler.Request, action
 	return false
 }
 
-func (l *Link) isPeerAnEdge() bool { return !l.profile.Backbone && l.profile.ProbeInterval == 0 }
+func (l *Link) isPeerAnEdge() bool {
+	return l.profile.ProbesEdge || !l.profile.Backbone && l.profile.ProbeInterval == 0
+}
 
 func (l *Link) isActive(now time.Duration) bool { return now-l.activeAt < activityMemory }
 

@@ -29,6 +29,8 @@ type Profile struct {
 	Backbone bool
 	// IsLocal marks a link that crosses no provider's network, so it shares no evidence with other links.
 	IsLocal bool
+	// ProbesEdge marks a PoP's link to an edge that has a ProbeInterval all the same.
+	ProbesEdge bool
 	// IsMetered leaves out the tests of size and loss while the link carries no traffic.
 	IsMetered bool
 }

@@ -20,7 +20,7 @@ const ownerProbeInterval = 400 * time.Millisecond
 func (s *snapshot) configureAccessLink(peer *mesh.Peer, site *policy.Site) {
 	config := s.ports
 	if s.policy.HasBackup(site) && !peer.Uplink().IsMetered {
-		config.Profile.ProbeInterval = ownerProbeInterval * time.Duration(config.Providers.Len())
+		config.Profile.ProbesEdge, config.Profile.ProbeInterval = true, ownerProbeInterval*time.Duration(config.Providers.Len())
 	}
 	peer.Configure(&config)
 }
