@@ -18,8 +18,9 @@ import (
 const (
 	// maxQueueSize holds about 60 ms of what one worker hands to another at full load.
 	maxQueueSize = 2 << 20
-	// maxItemsPerTurn keeps the backlog of a stall from delaying expedited packets.
-	maxItemsPerTurn = 512
+	// maxItemsPerTurn of each queue keep the backlog of a stall from delaying expedited packets. It must exceed
+	// what a producer adds in a turn, or one heavy flow overflows its queue while the owner has time to spare.
+	maxItemsPerTurn = 1024
 )
 
 type handoffKind uint8
@@ -144,7 +145,6 @@ func (w *Worker) takeHandoffs() (hasMore bool) {
 			h.unreleased |= 1 << index
 		}
 	}
-	maxCount := maxItemsPerTurn / max(bits.OnesCount32(uint32(h.unreleased)), 1)
 	ready := h.unreleased
 	for index := range ready.drain {
 		for item := range w.node.workers[index].handoff.queues[w.index].Prefetch {
@@ -155,7 +155,7 @@ func (w *Worker) takeHandoffs() (hasMore bool) {
 	for index := range ready.drain {
 		producer, count := w.node.workers[index], 0
 		for item, value := w.peekItem(producer); item != nil; item, value = w.peekItem(producer) {
-			if count++; count > maxCount {
+			if count++; count > maxItemsPerTurn {
 				hasMore = true
 				break
 			}

@@ -48,7 +48,9 @@ func (w *Worker) recordMessages(messages []udpio.Message) {
 		m.delay += messages[index].Age
 	}
 	elapsed := w.now - m.intervalStart
-	if m.messageCount += len(messages); elapsed < loadInterval {
+	m.messageCount += len(messages)
+	// A surge ends the interval as soon as it has the messages of a whole one.
+	if isSurge := !m.isBusy.Load() && float64(m.messageCount) >= busyMessageRate*loadInterval.Seconds(); elapsed < loadInterval && !isSurge {
 		return
 	}
 	// Owners change with isBusy, so half of the rate keeps a worker busy.
