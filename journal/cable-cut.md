@@ -137,3 +137,13 @@ A search needs symptoms at two PoPs within 500 ms. Virtual time, 30 PoPs, 100 vo
 | Two PoPs do so at once | 0 | 566 | 172 | 544 |
 
 The lab counts each copy's route as a path change, so `max_per_flow` reaches 60 to 250 in a run with a cut, against under 10 before.
+
+### Real processes
+
+At 120 PoPs, virtual time gave longest voice gaps of 479 to 627 ms. The first valid real run, of `scale-cables-light`, gave 1,249 to 1,953 ms. Late hosts
+put more time between the first alarm and the second symptom. In between, a hedge began on a dead backup, which made that route busy, and busy
+routes were exempt from the shared doubt. The call then waited for one notice after another. A route is now exempt only after 500 ms of use, and
+the next run gave 493 to 620 ms. That is one run each, so the host may have helped.
+
+`scale-cables` itself takes 25 of the 32 cores on average. Version 0.1.0 broke the recovery promise there, with voice gaps of up to 3.9 s in an invalid run. The search
+without the scheduler had 2.4 s and lost 12% of the calls' packets while stable. With the scheduler it lost none, but had 3.2 s in an invalid run. Both runs precede the fix above.

@@ -94,3 +94,8 @@ PoP restarts, and its handshakes lack a way back; or a provider fails without a 
 Full-size runs sometimes counted one lost packet in a partition from the controller. Their next event was always a provider outage, and the checker
 assigns a loss to the time at which the packet should have arrived. A run with five partitions and nothing else, `lossless-partitions`, delivered all 289,680 packets at 12 PoPs.
 That supports, but does not prove, that the packet was a late one that met the outage.
+
+## A reordered reply
+
+After the rewrite, chaos seed 521 kept flows on a site's secondary PoP for good. A retry is answered on two routes, so an old "down" arrived just after the
+"healthy" that had ended the site's probes. Nothing restarted them, because no packet went there to cause a notice. Every reply now keeps an unhealthy site pending.
