@@ -61,6 +61,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "A PoP is {{ $labels.state }}. See `vasterline events`."}
+      - alert: VasterlineNoPopReports
+        expr: vasterline_planner_pops{state="unknown"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No PoP reports to the leader. They may be forwarding on their last routes."}
       - alert: VasterlinePopWithoutLeader
         expr: vasterline_pop_leader_connected == 0 and on () vasterline_store_state{state="leader"} == 1
         for: 2m
@@ -77,7 +82,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The port of {{ $labels.instance }} on provider {{ $labels.provider }} is down."}
       - alert: VasterlineProviderImpaired
-        expr: sum by (provider) (vasterline_planner_paths{state="up"}) / sum by (provider) (vasterline_planner_paths) < 0.7
+        expr: sum by (provider) (vasterline_planner_paths{state="up"}) / sum by (provider) (vasterline_planner_paths{state!="unknown"}) < 0.7
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Over 30% of the paths of provider {{ $labels.provider }} are down or degraded."}

@@ -119,6 +119,16 @@ tests:
             exp_annotations: {summary: "A PoP is down. See `vasterline events`."}
   - interval: 1m
     input_series:
+      - {series: 'vasterline_planner_pops{state="unknown"}', values: 0x30 8x40}
+    alert_rule_test:
+      - {alertname: VasterlineNoPopReports, eval_time: 30m}
+      - alertname: VasterlineNoPopReports
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: critical, state: unknown}
+            exp_annotations: {summary: "No PoP reports to the leader. They may be forwarding on their last routes."}
+  - interval: 1m
+    input_series:
       - {series: 'vasterline_pop_leader_connected{instance="node1"}', values: 0x70}
       - {series: 'vasterline_store_state{state="leader"}', values: 0x30 1x40}
     alert_rule_test:

@@ -97,7 +97,7 @@ func formatEffect(incident *vasterlinev1.Incident, hit *vasterlinev1.SiteImpact)
 	case route.After == route.Before:
 		effects = append(effects, fmt.Sprintf("%s stayed on %s", route.Class, route.Before))
 	case route.After == "":
-		effects = append(effects, fmt.Sprintf("%s lost %s", route.Class, route.Before))
+		effects = append(effects, fmt.Sprintf("%s route %s failed", route.Class, route.Before))
 	default:
 		effects = append(effects, fmt.Sprintf("%s moved from %s to %s", route.Class, route.Before, route.After))
 	}

@@ -19,7 +19,7 @@ func newSiteStatusCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Tenant, "tenant", "", "list only the sites of this tenant")
 	command.Flags().StringVar(&request.Pop, "pop", "", "list only the sites of this PoP")
 	command.Flags().StringVar(&request.Search, "search", "", "an address inside the site, or part of its name, tenant, state, PoPs or prefixes")
-	command.Flags().Uint32Var(&request.Limit, "limit", 10_000, "number of sites to list, up to 10000")
+	command.Flags().Uint32Var(&request.Limit, "limit", 100, "number of sites to list, up to 10000")
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
 		request.Sites = call.arguments
 		response, err := client.Call(ctx, call.Network.ListSiteStatuses, request)
@@ -28,7 +28,7 @@ func newSiteStatusCommand() *cobra.Command {
 		}
 		text := formatSiteStatuses(response.Sites)
 		if omittedCount := int(response.MatchCount) - len(response.Sites); omittedCount > 0 {
-			text += fmt.Sprintf("and %d more\n", omittedCount)
+			text += fmt.Sprintf("and %d more: raise --limit\n", omittedCount)
 		}
 		if len(request.Sites) > 0 {
 			text += formatSiteDetails(response.Sites)

@@ -152,7 +152,7 @@ func TestAlertRulesPassPromtool(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("the test needs promtool on PATH")
 	}
-	for _, arguments := range [][]string{{"check", "rules", alertsPath}, {"test", "rules", alertTestsPath}} {
+	for _, arguments := range [][]string{{"check", "rules", alertsPath}, {"test", "rules", alertTestsPath, "../../deploy/prometheus/sites_test.yaml"}} {
 		output, err := exec.Command("promtool", arguments...).CombinedOutput()
 		assert.NoError(t, err, "%s", output)
 	}

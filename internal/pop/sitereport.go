@@ -16,11 +16,9 @@ import (
 
 const (
 	siteReportInterval = 5 * time.Second
-	// An edge probes each path to a standby PoP every edgeProbeInterval, and one path of an unused
-	// metered uplink every meteredProbeInterval. A PoP does not probe an idle edge.
-	edgeProbeInterval, meteredProbeInterval = 5 * time.Second, 20 * time.Second
-	// An uplink is unresponsive once it has missed maxMissedProbes.
-	maxMissedProbes = 3
+	// A PoP does not probe an idle edge. The edge probes its primary and its active PoP every second, another
+	// every 5 s, and on an unused metered uplink every 20 s. So one lost probe can hide only a standby session.
+	uplinkTimeout, meteredUplinkTimeout = 6 * time.Second, 42 * time.Second
 )
 
 // siteReporter is guarded by reporter.mutex.
@@ -55,12 +53,12 @@ func (s *attachedSite) isConnected() bool {
 }
 
 func isResponsive(uplink *mesh.Peer, paths []link.Measurement) bool {
-	interval := edgeProbeInterval / time.Duration(max(len(paths), 1))
+	timeout := uplinkTimeout
 	if uplink.Uplink().IsMetered {
-		interval = meteredProbeInterval
+		timeout = meteredUplinkTimeout
 	}
 	return uplink.Selection().State() > health.Suspect &&
-		slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.IdleTime < maxMissedProbes*interval+time.Second })
+		slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.IdleTime < timeout })
 }
 
 // reportSites adds the connected sites to report, and the details of those that have changed or are due.

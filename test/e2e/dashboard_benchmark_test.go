@@ -193,7 +193,7 @@ func BenchmarkDashboard(b *testing.B) {
 	tab := startBrowser(b)
 	url, readCPUSeconds := startFullScaleLeader(b)
 	require.Eventually(b, func() bool { return chromedp.Do(tab.ctx, chromedp.Navigate(url)) == nil }, time.Minute, time.Second)
-	tab.waitForText("#summary", `57,120 / 57,120 .* 120 / 120 PoPs current Sites 9,000`)
+	tab.waitForText("#summary", `57,120 / 57,120 .* 120 / 120 PoPs current Sites connected 9,000`)
 	tab.saveScreenshot("full-scale")
 	b.Run("view", func(b *testing.B) {
 		for b.Loop() {

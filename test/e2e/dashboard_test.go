@@ -34,7 +34,7 @@ func (b browser) waitForColor(selector, colorName string, isExpected bool) {
 
 func TestDashboardFollowsFaults(t *testing.T) {
 	s, b := openLabDashboard(t, "testdata/dashboard.yaml")
-	b.waitForText("#summary", `PoPs up 6 / 6 .* Paths up 120 / 120 .* 6 / 6 PoPs current Sites connected 120 / 120 none down`)
+	b.waitForText("#summary", `PoPs up 6 / 6 .* Paths up 120 / 120 .* 6 / 6 PoPs current Sites connected 120 / 120 240 sessions`)
 	assert.NotContains(t, evaluateScript[string](b, "location.href"), "token")
 	b.waitForText("#port-utilization", `iad · . out [1-9]`)
 	b.waitForColor("#matrix", "down", false)
@@ -60,7 +60,7 @@ func TestDashboardFollowsFaults(t *testing.T) {
 	site := evaluateScript[string](b, `document.querySelector("#sites tr:last-child button").value`)
 	b.runActions(chromedp.SendKeys("#site-filter", strings.ToUpper(site)))
 	b.waitForText("#sites", `^`+site+` `)
-	evaluateScript[bool](b, `document.querySelector("#sites button").click() ?? true`)
+	b.runActions(chromedp.Click("#sites button"))
 	b.waitForText("#site-detail", site+` is connected to [a-z]{3}\b`)
 	s.requireSuccess("delete", "site", site)
 	b.waitForText("#site-count", `0 of 0`)

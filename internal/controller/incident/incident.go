@@ -34,6 +34,8 @@ type openIncident struct {
 	impacts               map[uint32]*impact
 	observedAt, writtenAt time.Time
 	hasChanged            bool
+	// No impact ends before heldUntil, because a new leader lacks the reports of some sites.
+	heldUntil time.Time
 }
 
 type impact struct {
@@ -97,7 +99,7 @@ func (i *openIncident) updateState(current *monitor.Observation) {
 		}
 		i.observedAt, i.faults = current.Time, nil
 	}
-	hasReports := current.HasReports()
+	hasReports := current.HasReports() && current.Time.After(i.heldUntil)
 	for _, hit := range i.impacts {
 		if hit.EndTime == nil && (hasReports && hit.observedAt.Before(current.Time) || len(i.subjects) == 0) {
 			hit.EndTime, i.hasChanged = timestamppb.New(hit.observedAt.Add(monitor.Interval)), true
@@ -126,6 +128,8 @@ func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Rec
 	for _, hit := range slices.SortedFunc(maps.Values(i.impacts), compareImpacts) {
 		encoded, _ := proto.Marshal(hit.SiteImpact) // Its strings are made of validated names.
 		record.Impacts, record.SiteIds, record.TenantIds = append(record.Impacts, encoded), append(record.SiteIds, hit.siteID), append(record.TenantIds, hit.tenantID)
+		hitPeriod := newPeriod(hit.StartTime, hit.EndTime)
+		record.StartTimesMs, record.EndTimesMs = append(record.StartTimesMs, hitPeriod.startMs), append(record.EndTimesMs, hitPeriod.endMs)
 	}
 	return record
 }

@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -30,14 +31,14 @@ type Query struct {
 
 // List returns the incidents in store that match.
 func (q Query) List(store *history.Store) *vasterlinev1.ListIncidentsResponse {
-	response := &vasterlinev1.ListIncidentsResponse{}
+	response, requested := &vasterlinev1.ListIncidentsResponse{}, newPeriod(q.Since, q.Until)
 	limit, remainingSites := min(int(cmp.Or(q.Limit, defaultLimit)), maxLimit), maxListedSites
 	for id, record := range store.AllIncidents {
 		header := record.Incident
-		if q.Id != 0 && q.Id != id || !q.overlapsPeriod(header.StartTime, header.EndTime) || q.Pop != "" && !slices.Contains(header.Pops, q.Pop) {
+		if q.Id != 0 && q.Id != id || !requested.overlapsPeriod(newPeriod(header.StartTime, header.EndTime)) || q.Pop != "" && !slices.Contains(header.Pops, q.Pop) {
 			continue
 		}
-		match := q.selectSites(record, min(int(cmp.Or(q.SiteLimit, defaultSiteLimit)), remainingSites))
+		match := q.selectSites(record, requested, min(int(cmp.Or(q.SiteLimit, defaultSiteLimit)), remainingSites))
 		if match == nil {
 			continue
 		}
@@ -49,25 +50,32 @@ func (q Query) List(store *history.Store) *vasterlinev1.ListIncidentsResponse {
 	return response
 }
 
-func (q Query) overlapsPeriod(start, end *timestamppb.Timestamp) bool {
-	return (q.Until == nil || !start.AsTime().After(q.Until.AsTime())) && (q.Since == nil || end == nil || !end.AsTime().Before(q.Since.AsTime()))
+// period includes both ends, which are in Unix time.
+type period struct{ startMs, endMs int64 }
+
+// newPeriod takes nil for an open end.
+func newPeriod(start, end *timestamppb.Timestamp) period {
+	if end == nil {
+		return period{start.AsTime().UnixMilli(), math.MaxInt64}
+	}
+	return period{start.AsTime().UnixMilli(), end.AsTime().UnixMilli()}
+}
+
+func (p period) overlapsPeriod(other period) bool {
+	return p.startMs <= other.endMs && other.startMs <= p.endMs
 }
 
 // selectSites returns nil if the query asks for sites that the incident did not hit.
-func (q Query) selectSites(record *historyv1.Record, siteLimit int) *vasterlinev1.Incident {
+func (q Query) selectSites(record *historyv1.Record, requested period, siteLimit int) *vasterlinev1.Incident {
 	header, hasSiteFilter := record.Incident, q.TenantID != 0 || len(q.SiteIDs) > 0
-	// Decoding dominates the cost, and is needless where the period contains the whole incident.
-	isContained := q.overlapsPeriod(header.StartTime, header.StartTime) && (q.Until == nil || header.EndTime != nil && q.overlapsPeriod(header.EndTime, header.EndTime))
 	var sites []*vasterlinev1.SiteImpact
 	var siteCount uint32
 	for index, siteID := range record.SiteIds {
 		if q.TenantID != 0 && record.TenantIds[index] != q.TenantID || len(q.SiteIDs) > 0 && !slices.Contains(q.SiteIDs, siteID) {
 			continue
 		}
-		if hasSiteFilter && !isContained {
-			if hit := decodeImpact(record, index); !q.overlapsPeriod(hit.StartTime, hit.EndTime) {
-				continue
-			}
+		if hasSiteFilter && !requested.overlapsPeriod(period{record.StartTimesMs[index], record.EndTimesMs[index]}) {
+			continue
 		}
 		if siteCount++; len(sites) < max(siteLimit, 1) {
 			sites = append(sites, decodeImpact(record, index))

@@ -34,10 +34,10 @@ type Tracker struct {
 	open   []*openIncident
 	// owners has the root causes of the open incidents.
 	owners map[monitor.Subject]*ownedFault
-	// previousFaults has the subjects of the last evaluation.
-	previousFaults map[monitor.Subject]bool
-	lastID         uint64
-	adoptedAt      time.Time
+	// wasExplained has the faults of the last evaluation that had another root cause.
+	wasExplained map[monitor.Subject]bool
+	lastID       uint64
+	adoptedAt    time.Time
 }
 
 // ownedFault is a root cause and its incident.
@@ -49,7 +49,7 @@ type ownedFault struct {
 
 // NewTracker returns a tracker that writes to store.
 func NewTracker(store *history.Store) *Tracker {
-	return &Tracker{store: store, owners: map[monitor.Subject]*ownedFault{}, previousFaults: map[monitor.Subject]bool{}}
+	return &Tracker{store: store, owners: map[monitor.Subject]*ownedFault{}}
 }
 
 // HandleObservation must get each observation of the term, in order.
@@ -64,9 +64,11 @@ func (t *Tracker) HandleObservation(latest *monitor.Observation) {
 	if e.current.Time.Sub(t.adoptedAt) >= adoptionInterval {
 		t.adoptIncidents(e.current.Time)
 	}
-	failedPaths := map[monitor.Subject]*ownedFault{}
+	failedPaths, isExplained := map[monitor.Subject]*ownedFault{}, map[monitor.Subject]bool{}
 	for _, fault := range e.current.Faults {
-		switch root := t.assignFault(e, fault); {
+		root := t.assignFault(e, fault)
+		isExplained[fault.Subject] = root.Subject != fault.Subject
+		switch {
 		case fault.Site != nil:
 			e.recordSiteImpact(root, fault.Site)
 		case fault.GetKind() == vasterlinev1.Incident_MEMBER:
@@ -75,23 +77,32 @@ func (t *Tracker) HandleObservation(latest *monitor.Observation) {
 			failedPaths[fault.Subject] = root
 		}
 	}
-	clear(t.previousFaults)
-	for _, fault := range e.current.Faults {
-		t.previousFaults[fault.Subject] = true
-	}
+	t.wasExplained = isExplained
 	e.recordRouteImpacts(failedPaths)
 	t.updateIncidents(e.current)
 }
 
-// assignFault returns the root cause of fault. One that precedes a wider fault keeps its own incident.
+func (t *Tracker) findRootCause(e evaluation, fault monitor.Fault) monitor.Fault {
+	since := e.before.Time
+	if t.wasExplained[fault.Subject] { // It may outlast its cause, but a cause that has ended explains no new fault.
+		since = time.Time{}
+	}
+	fault = e.current.FindRootCause(fault, since)
+	// Only a path that is down can be the first sign of a dead PoP.
+	isLossyPath := fault.GetKind() == vasterlinev1.Incident_PATH && fault.Severity < 1
+	if later := e.after.FindRootCause(fault, since); !isLossyPath || later.GetKind() != vasterlinev1.Incident_POP {
+		return later
+	}
+	return fault
+}
+
+// assignFault returns the root cause of fault. One that precedes a wider fault keeps its own incident and description.
 func (t *Tracker) assignFault(e evaluation, fault monitor.Fault) *ownedFault {
 	now := e.current.Time
-	if t.owners[fault.Subject] == nil {
-		since := e.before.Time
-		if t.previousFaults[fault.Subject] { // It may outlast its cause, but a cause that has ended explains no new fault.
-			since = time.Time{}
-		}
-		fault = e.after.FindRootCause(fault, since)
+	if owned, wider := t.owners[fault.Subject], t.findRootCause(e, fault); owned == nil {
+		fault = wider
+	} else if wider.Subject != fault.Subject && fault.Site == nil {
+		fault, owned.observedAt, owned.incident.observedAt = wider, now, now
 	}
 	root := t.owners[fault.Subject]
 	if root == nil {
@@ -133,6 +144,7 @@ func (t *Tracker) adoptIncidents(now time.Time) {
 			continue
 		}
 		adopted := decodeIncident(record, now.Add(-monitor.Interval))
+		adopted.heldUntil = now.Add(lingerTime)
 		for _, subject := range record.Subjects {
 			if subject := monitor.Subject(subject); t.owners[subject] == nil {
 				t.owners[subject], adopted.subjects[subject] = &ownedFault{incident: adopted, observedAt: now}, true

@@ -119,7 +119,7 @@ func (o *Observation) FindRootCause(fault Fault, since time.Time) Fault {
 		candidates = append(candidates, NewSubject(kind, uint32(fault.PoPs[0]), 0, index), NewSubject(kind, uint32(fault.PoPs[1]), 0, index))
 	}
 	switch fault.GetKind() {
-	case vasterlinev1.Incident_SITE:
+	case vasterlinev1.Incident_SITE, vasterlinev1.Incident_CONTROL:
 		addCandidates(vasterlinev1.Incident_POP, 0)
 	case vasterlinev1.Incident_PATH, vasterlinev1.Incident_PORT:
 		addCandidates(vasterlinev1.Incident_POP, 0)

@@ -213,7 +213,8 @@ func (o *Observation) findSiteFaults(site *Site, primary *popView) {
 	if primary.isInService && !primary.mayBeUsable && !site.isConnectedTo(primary.id) {
 		addFault(subject, 0, fmt.Sprintf("site %s does not reach its primary PoP %s", site.Name, site.Pops[0]))
 	}
-	if !site.hasImpairedUplink() {
+	// A new leader may know only what the standby PoP measures, which hears the site seldom.
+	if !site.hasImpairedUplink() || !slices.ContainsFunc(site.Attachments, func(row Attachment) bool { return row.PoP == site.LivePoP }) {
 		return
 	}
 	for _, uplink := range site.mergeUplinks() {

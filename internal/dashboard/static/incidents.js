@@ -68,5 +68,7 @@ function describeEffect({ cause, end_time, unreachable_seconds, pop, moved_to_po
 /** @param {RouteChange} route */
 function describeRouteChange(route) {
   if (route.after === route.before) return `${route.class} stayed on ${route.before}`;
-  return route.after ? `${route.class} moved from ${route.before} to ${route.after}` : `${route.class} lost ${route.before}`;
+  return route.after
+    ? `${route.class} moved from ${route.before} to ${route.after}`
+    : `${route.class} route ${route.before} failed`;
 }

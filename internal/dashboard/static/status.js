@@ -32,10 +32,12 @@ function createLoadTile(label, fraction, detail) {
   return createTile(label, formatPercent(fraction), detail, fraction > UTILIZATION_LIMIT ? "overloaded" : "");
 }
 
-/** @param {NetworkStatus["site_counts"]} counts */
-function createSiteTile({ up = 0, degraded = 0, down = 0, unknown = 0, not_joined = 0 } = {}) {
+/** @param {number} sessionCount @param {NetworkStatus["site_counts"]} counts */
+function createSiteTile(sessionCount, { up = 0, degraded = 0, down = 0, unknown = 0, not_joined = 0 } = {}) {
   const others = Object.entries({ down, degraded, unknown, not_joined }).filter(([, count]) => count);
-  const detail = others.map(([state, count]) => `${formatCount(count)} ${formatState(state)}`).join(", ") || "none down";
+  const detail =
+    others.map(([state, count]) => `${formatCount(count)} ${formatState(state)}`).join(", ") ||
+    `${formatCount(sessionCount)} sessions`;
   const className = down ? "down" : degraded ? "degraded" : unknown ? "unknown" : "up";
   return createTile(
     "Sites connected",
@@ -56,6 +58,7 @@ export function renderSummary({ unknown_path_count, fullest_path: path, ...statu
   const popDetail = `${pops.filter((pop) => pop.state === "HEADLESS").length} headless, ${pops.filter((pop) => pop.drain).length} drained`;
   const pathDetail = `${formatCount(degraded_path_count)} degraded, ${formatCount(path_count - up_path_count - degraded_path_count)} down`;
   const packetRate = formatCount(sumReports((pop) => pop.customer_packets_per_second));
+  const sessionCount = sumReports((pop) => pop.connected_site_count);
   const createCountTile = (label = "", count = 0, total = 0, detail = "") =>
     unknown_path_count
       ? createTile(label, "unknown", "no PoP reports", "unknown")
@@ -63,7 +66,7 @@ export function renderSummary({ unknown_path_count, fullest_path: path, ...statu
   updateChildren("#summary", [
     createCountTile("PoPs up", upCount, pops.length, popDetail),
     createCountTile("Paths up", up_path_count, path_count, pathDetail),
-    createTile("Traffic, summed over hops", formatRate(rateMbps), `${packetRate} customer packets/s`),
+    createTile("Traffic on all hops", formatRate(rateMbps), `${packetRate} packets/s`),
     createLoadTile("Busiest port", busiest.fraction, busiest.label),
     createLoadTile(
       "Fullest path",
@@ -71,7 +74,7 @@ export function renderSummary({ unknown_path_count, fullest_path: path, ...statu
       path ? `${path.from} → ${path.to} · ${path.provider}` : "no traffic",
     ),
     createTile("Epoch", status.epoch, `${formatRatio(status.current_epoch_pop_count, pops.length)} PoPs current`),
-    createSiteTile(status.site_counts),
+    createSiteTile(sessionCount, status.site_counts),
   ]);
 }
 

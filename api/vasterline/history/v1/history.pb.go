@@ -124,10 +124,13 @@ type Record struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// What has failed, so that the next leader can continue the incident.
 	Subjects []uint64 `protobuf:"fixed64,6,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
-	// Encoded SiteImpact messages and their IDs, so that a query decodes only its matches.
+	// Encoded SiteImpact messages and what queries filter by, so that a query decodes only its matches.
 	Impacts   [][]byte `protobuf:"bytes,7,rep,name=impacts,proto3" json:"impacts,omitempty"`
 	SiteIds   []uint32 `protobuf:"varint,8,rep,packed,name=site_ids,json=siteIds,proto3" json:"site_ids,omitempty"`
 	TenantIds []uint32 `protobuf:"varint,9,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	// In Unix time. An absent end is the greatest value.
+	StartTimesMs []int64 `protobuf:"varint,11,rep,packed,name=start_times_ms,json=startTimesMs,proto3" json:"start_times_ms,omitempty"`
+	EndTimesMs   []int64 `protobuf:"varint,12,rep,packed,name=end_times_ms,json=endTimesMs,proto3" json:"end_times_ms,omitempty"`
 	// Of the incident's cause: the number of subjects that are down, plus the loss ratios of the others.
 	Severity      float64 `protobuf:"fixed64,10,opt,name=severity,proto3" json:"severity,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -227,6 +230,20 @@ func (x *Record) GetTenantIds() []uint32 {
 	return nil
 }
 
+func (x *Record) GetStartTimesMs() []int64 {
+	if x != nil {
+		return x.StartTimesMs
+	}
+	return nil
+}
+
+func (x *Record) GetEndTimesMs() []int64 {
+	if x != nil {
+		return x.EndTimesMs
+	}
+	return nil
+}
+
 func (x *Record) GetSeverity() float64 {
 	if x != nil {
 		return x.Severity
@@ -245,7 +262,7 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"G\n" +
 	"\fPullResponse\x127\n" +
-	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\xc6\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\x8e\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
@@ -256,7 +273,10 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\aimpacts\x18\a \x03(\fR\aimpacts\x12\x19\n" +
 	"\bsite_ids\x18\b \x03(\rR\asiteIds\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\t \x03(\rR\ttenantIds\x12\x1a\n" +
+	"tenant_ids\x18\t \x03(\rR\ttenantIds\x12$\n" +
+	"\x0estart_times_ms\x18\v \x03(\x03R\fstartTimesMs\x12 \n" +
+	"\fend_times_ms\x18\f \x03(\x03R\n" +
+	"endTimesMs\x12\x1a\n" +
 	"\bseverity\x18\n" +
 	" \x01(\x01R\bseverity2a\n" +
 	"\x0eHistoryService\x12O\n" +
