@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -43,18 +44,19 @@ func newEdgeCommand() *cobra.Command {
 	})
 	addUplink := func(isMetered bool) func(string) error {
 		return func(text string) error {
-			for name := range strings.SplitSeq(text, ",") {
-				uplink := nodeconfig.Uplink{Metered: isMetered}
-				if uplink.Address.UnmarshalText([]byte(name)) != nil {
-					uplink.Interface = name
+			for item := range strings.SplitSeq(text, ",") {
+				uplink, err := parseUplink(strings.TrimSpace(item))
+				if err != nil {
+					return err
 				}
+				uplink.Metered = isMetered
 				config.Uplinks = append(config.Uplinks, uplink)
 			}
 			return nil
 		}
 	}
-	flags.Func("uplink", "Internet connection, as `INTERFACE` or local IP address; repeatable", addUplink(false))
-	flags.Func("metered-uplink", "backup that carries traffic only while no other uplink works, as `INTERFACE` or local IP address", addUplink(true))
+	flags.Func("uplink", "Internet connection, as `INTERFACE[=DOWNLOAD/UPLOAD]` with rates in Mbit/s; INTERFACE may be a local IP address or \"default\"; repeatable", addUplink(false))
+	flags.Func("metered-uplink", "backup that carries traffic only while no other uplink works, as `INTERFACE[=DOWNLOAD/UPLOAD]`", addUplink(true))
 	flags.TextVar(&config.VirtualAddress, "virtual-address", netip.Addr{}, "`IP` address that VRRP moves between the site's two edges; its holder is the active edge")
 	guard := newEdgeHostCommand("guard", "Make the tenant's prefixes unreachable until the edge runs; for boot scripts",
 		func(_ *cobra.Command, _ string, config *nodeconfig.Edge) error { return daemon.GuardEdge(config) })
@@ -68,6 +70,25 @@ func newEdgeCommand() *cobra.Command {
 		})
 	return newCommandGroup("edge", "Join and run the agent at a customer site",
 		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge), newEdgeStatusCommand(), guard, erase)
+}
+
+func parseUplink(text string) (uplink nodeconfig.Uplink, _ error) {
+	name, rates, hasRates := strings.Cut(text, "=")
+	if _, err := strconv.ParseFloat(name, 64); err == nil {
+		return uplink, fmt.Errorf("%q is not an interface; write a rate with a decimal point, not a comma", name)
+	}
+	if name != nodeconfig.DefaultUplinkName && uplink.Address.UnmarshalText([]byte(name)) != nil {
+		uplink.Interface = name
+	}
+	var downloadErr, uploadErr error
+	if downloadText, uploadText, _ := strings.Cut(rates, "/"); hasRates {
+		uplink.DownloadMbps, downloadErr = strconv.ParseFloat(downloadText, 64)
+		uplink.UploadMbps, uploadErr = strconv.ParseFloat(uploadText, 64)
+	}
+	if downloadErr != nil || uploadErr != nil {
+		return uplink, errors.New("expected INTERFACE=DOWNLOAD/UPLOAD with rates in Mbit/s, such as wan0=100/20")
+	}
+	return uplink, nil
 }
 
 // newEdgeHostCommand returns a command that acts on this host's edge, without the controller.

@@ -170,11 +170,12 @@ func (e routedEdge) IsReady() bool { return e.Node.IsReady() && e.reconciler.Get
 
 func listUplinks(config *nodeconfig.Edge) (uplinks []edge.Uplink) {
 	if len(config.Uplinks) == 0 {
-		return []edge.Uplink{{Name: "default", Address: config.Listen}}
+		return []edge.Uplink{{Name: nodeconfig.DefaultUplinkName, Address: config.Listen}}
 	}
 	for _, uplink := range config.Uplinks {
 		uplinks = append(uplinks, edge.Uplink{
 			Name: uplink.String(), Address: netip.AddrPortFrom(uplink.Address, 0), Interface: uplink.Interface, IsMetered: uplink.Metered,
+			UploadMbps: uplink.UploadMbps, DownloadMbps: uplink.DownloadMbps,
 		})
 	}
 	return uplinks

@@ -15,6 +15,8 @@ type Uplink struct {
 	Interface string
 	// IsMetered marks a backup, which carries customer packets only while no other uplink works.
 	IsMetered bool
+	// The rates of the line are 0 if they are unknown.
+	UploadMbps, DownloadMbps float64
 }
 
 // listSockets adds a spare socket for each uplink, so that one link can change its port while the others keep theirs.

@@ -53,7 +53,7 @@ func (n *Node) describeLink(current *popLink, peer *mesh.Peer) LinkStatus {
 	if selected, _ := peer.MeasureSelectedPath(); status.IsUp() {
 		isActive := current == n.active.Load()
 		status.CarriesCalls, status.CarriesBulk = isActive && peer == current.getPeer(), isActive && slices.Contains(current.peers.ListBulkPeers(), peer)
-		status.RoundTripMillis, status.LossPercent = 1000*selected.RoundTrip.Seconds(), 100*selected.LossRate
+		status.RoundTripMillis, status.LossPercent = 1000*selected.RoundTrip.Seconds(), 100*peer.GetLineLossRate()
 	}
 	return status
 }
@@ -78,6 +78,8 @@ func (n *Node) findCause(current *popLink, peer *mesh.Peer) string {
 		return "probes are not answered"
 	case !current.isReady.Load():
 		return "the PoP is not ready"
+	case selection.GetRepairCopyCount() > 0:
+		return "packets are lost, so calls are sent in several copies"
 	case state == health.Lossy:
 		return "packets are lost"
 	case state == health.MTULimited:

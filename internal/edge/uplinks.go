@@ -129,6 +129,8 @@ func (r *receiver) logDownLinks(uplinkIndex uint8) {
 func (r *receiver) configurePeers(current *popLink) {
 	for _, peer := range current.peers.ListPeers() {
 		config, uplink := current.config, peer.Uplink()
+		declared := r.node.options.Uplinks[uplink.Index]
+		config.SendKbps, config.ReceiveKbps = uint32(1e3*declared.UploadMbps), uint32(1e3*declared.DownloadMbps)
 		for provider := range config.Addresses {
 			config.Addresses[provider].LocalIndex = r.node.getSocketIndex(uplink.Index, current.usesSpareSocket[uplink.Index])
 		}

@@ -74,6 +74,7 @@ type Link struct {
 	// peerHealth counts failures of all paths at once, which say nothing about any one path.
 	peerHealth health.Health
 	check      check
+	line       line
 	ackTimer   ackTimer
 	// These are from the peer's last wire.Ack.
 	peerSchedulingDelay time.Duration
@@ -197,7 +198,7 @@ func (l *Link) Reset(now time.Duration) {
 		current.liveness.health.RecordFault(now, health.Unmeasured)
 		current.liveness.health.CancelFailure()
 	}
-	l.resetAt = now
+	l.resetAt, l.line = now, line{}
 	l.CheckPaths()
 }
 
@@ -274,12 +275,14 @@ func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path
 	}
 	wasInterrupted := l.confirmPath(now, sentAt, acked)
 	acked.confirmedAt = sentAt
+	previousCopyCount := l.line.repairCopyCount
+	isFull := l.recordDelivery(now, acked, &ack, wasInterrupted)
 	l.evaluateSizeProbe(now, acked, &ack)
 	// A peer that overflows counts no gaps, so its samples would clear a lossy path.
-	needsPoll := !wasInterrupted && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
+	needsPoll := !wasInterrupted && !isFull && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
 	acked.lastAck = ack
 	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
-	if needsPoll || l.check.isUnresponsive || l.check.overdue.Contains(ack.Provider) || l.getState(now, acked) != previousState {
+	if needsPoll || l.line.repairCopyCount != previousCopyCount || l.check.isUnresponsive || l.check.overdue.Contains(ack.Provider) || l.getState(now, acked) != previousState {
 		return now
 	}
 	return acked.getNextSizeProbeTime()

@@ -20,6 +20,7 @@ const (
 	selectionSecondShift     = 20
 	selectionQualityShift    = 24
 	selectionHeldShift       = 32
+	selectionRepairShift     = 42
 	selectionProbeOverdue    = 1 << 28
 	selectionUnresponsive    = 1 << 29
 	selectionInDoubt         = 1 << 30
@@ -33,6 +34,9 @@ func (s Selection) State() health.State { return health.State(s >> selectionQual
 // IsPeerRecovering reports whether the hold-down after a failure of all paths is running. That of a
 // single path is no reason to avoid the peer.
 func (s Selection) IsPeerRecovering() bool { return s&selectionPeerHoldDown != 0 }
+
+// GetRepairCopyCount returns how many extra copies an expedited packet needs against the loss of an access line.
+func (s Selection) GetRepairCopyCount() int { return int(s >> selectionRepairShift & 3) }
 
 // IsAckOverdue reports whether an acknowledgement is overdue on the best path.
 func (s Selection) IsAckOverdue() bool { return s&selectionAckOverdue != 0 }
@@ -162,7 +166,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	l.selection = Selection(acceptable) | Selection(mtuLimited)<<selectionMTULimitedShift |
 		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
-		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift
+		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift | Selection(l.line.repairCopyCount)<<selectionRepairShift
 	if l.check.overdue.Contains(first.provider) {
 		l.selection |= selectionAckOverdue
 		if second != first && l.delivers(second) {

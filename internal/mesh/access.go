@@ -5,6 +5,9 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
+// expeditedDSCP is EF. The other classes share a sequence space, which different marks would reorder.
+const expeditedDSCP = 46
+
 // TagPacket must precede the first copy of a packet that gets several. It keeps a tag that packet has.
 func (w *Worker) TagPacket(packet *wire.Packet) { w.sequencer.TagPacket(packet) }
 
@@ -12,16 +15,27 @@ func (w *Worker) TagPacket(packet *wire.Packet) { w.sequencer.TagPacket(packet) 
 func (w *Worker) CountHedgedPacket() { w.node.hedgeCount.Add(1) }
 
 // SendPacket queues a customer packet on one access link, in either direction. It takes two providers
-// if its class has two copies, or if it is expedited and the best provider is in doubt.
+// if its class has two copies, or if it is expedited and the best provider is in doubt or the line is lossy.
 func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Packet) {
 	selection, record := peer.Selection(), wire.AccessPacket{Treatment: treatment, Packet: packet}
-	hasCopy := treatment&wire.TreatmentDuplicated != 0 || treatment&wire.TreatmentExpedited != 0 && selection.IsInDoubt()
-	if hasCopy {
+	extraCount, isExpedited := 0, treatment&wire.TreatmentExpedited != 0
+	if treatment&wire.TreatmentDuplicated != 0 || isExpedited && selection.IsInDoubt() {
+		extraCount = 1
+	}
+	if isExpedited {
+		extraCount = max(extraCount, selection.GetRepairCopyCount())
+	}
+	if extraCount > 0 {
 		w.TagPacket(&record.Packet)
 	}
-	w.writePacket(peer, selection.SelectProvider(wire.AnyProvider, 0), &record)
-	if hasCopy {
-		w.writePacket(peer, selection.SelectProvider(wire.AnyProvider, 1), &record)
+	var used link.ProviderSet
+	for copyNumber := range uint8(1 + extraCount) {
+		provider := selection.SelectProvider(wire.AnyProvider, copyNumber%2)
+		if used.Contains(provider) {
+			w.sendDueBatches() // Copies in one datagram would be lost together.
+		}
+		used.Add(provider)
+		w.writePacket(peer, provider, &record, copyNumber == 0) // An ISP may be dropping marked datagrams.
 	}
 }
 
@@ -42,8 +56,8 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 	}
 	w.TagPacket(&packet)
 	record, provider := wire.AccessPacket{Treatment: treatment, Packet: packet}, selection.SelectProvider(wire.AnyProvider, 0)
-	w.writePacket(first, provider, &record)
-	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record)
+	w.writePacket(first, provider, &record, true)
+	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record, true)
 }
 
 // selectOtherProvider returns a provider other than avoided if one works, so that two copies share neither uplink nor provider.
@@ -58,10 +72,15 @@ func selectOtherProvider(selection link.Selection, avoided wire.ProviderID) wire
 	return selection.SelectProvider(alternative, 0)
 }
 
-func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket) {
+func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket, mayMark bool) {
 	hop := Hop{Peer: peer, Provider: provider, IsExpedited: record.Treatment&wire.TreatmentExpedited != 0, IsTraffic: true}
-	record.Encode(w.BeginRecord(hop, wire.RecordPacket, record.Size()))
-	w.EndRecord()
+	if hop.IsExpedited && mayMark {
+		hop.DSCP = expeditedDSCP
+	}
+	if w.shapePacket(hop, record) {
+		record.Encode(w.BeginRecord(hop, wire.RecordPacket, record.Size()))
+		w.EndRecord()
+	}
 }
 
 // SendControl queues a record other than a customer packet on the best path to peer.

@@ -38,15 +38,16 @@ type outboundBatch struct {
 	address Address
 }
 
-func getFullSize(hop Hop) int { return wire.UnderlayMTU - hop.Peer.getOverhead(hop.Provider) }
+func getDatagramSize(hop Hop) int {
+	if hop.Peer.Selection().IsMTULimited(hop.Provider) {
+		return limitedDatagramSize
+	}
+	return wire.UnderlayMTU - hop.Peer.getOverhead(hop.Provider)
+}
 
 func (b *outboundBatch) reset(pool *gso.Pool, hop Hop) {
 	b.hop, b.next, b.dueAt, b.pausedUntil, b.probeRequest, b.isDeferrable = hop, nil, link.Never, 0, wire.AckNone, false
-	if hop.Peer.Selection().IsMTULimited(hop.Provider) {
-		b.Reset(pool, limitedDatagramSize)
-	} else {
-		b.Reset(pool, getFullSize(hop))
-	}
+	b.Reset(pool, getDatagramSize(hop))
 }
 
 func (b *outboundBatch) reserveCounters(keys *session.Session, address Address, header wire.Header) {
@@ -56,7 +57,9 @@ func (b *outboundBatch) reserveCounters(keys *session.Session, address Address, 
 
 // seal follows reserveCounters, on any goroutine.
 func (b *outboundBatch) seal(scratch *session.Scratch) udpio.Message {
-	return b.address.buildMessage(b.Seal(b.keys, b.header, b.hop.Peer.role.getProtection(), scratch))
+	message := b.address.buildMessage(b.Seal(b.keys, b.header, b.hop.Peer.role.getProtection(), scratch))
+	message.DSCP = b.hop.DSCP
+	return message
 }
 
 // batchSet holds the GSO batches that a worker has not sent yet, each list in order of creation.
@@ -113,7 +116,7 @@ func (s *batchSet) findBatch(hop Hop, valueSize int, dueAt time.Duration) *outbo
 		dueAt = 0
 	}
 	found.dueAt, found.pausedUntil = min(found.dueAt, dueAt), slot.pausedUntil
-	found.hop.IsTraffic = found.hop.IsTraffic || hop.IsTraffic
+	found.hop.IsTraffic, found.hop.DSCP = found.hop.IsTraffic || hop.IsTraffic, max(found.hop.DSCP, hop.DSCP)
 	return found
 }
 

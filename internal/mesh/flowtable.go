@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -39,12 +40,31 @@ func (t *flowTable) selectPeer(now time.Duration, flow *ippacket.Flow, ranking *
 		}
 	}
 	if selected == nil {
-		selected = ranking.bulkPeers[t.assignedCount.Add(1)%uint32(len(ranking.bulkPeers))]
+		selected = selectByTurn(ranking.bulkPeers, t.assignedCount.Add(1))
 	}
 	if next := timeBits + uint32(selected.uplink.Index); next != entry {
 		bucket.Store(next)
 	}
 	return selected
+}
+
+// selectByTurn divides turns in proportion to the declared rates if all peers have one, and otherwise equally.
+func selectByTurn(peers []*Peer, turn uint32) *Peer {
+	var totalKbps uint64
+	for _, peer := range peers {
+		if peer.line.sendKbps.Load() == 0 {
+			return peers[turn%uint32(len(peers))]
+		}
+		totalKbps += uint64(peer.line.sendKbps.Load())
+	}
+	// Reversed bits spread any run of consecutive turns evenly.
+	position := int64(uint64(bits.Reverse32(turn)) * totalKbps >> 32)
+	for _, peer := range peers {
+		if position -= int64(peer.line.sendKbps.Load()); position < 0 {
+			return peer
+		}
+	}
+	return peers[0]
 }
 
 func findUplink(peers []*Peer, index uint8) *Peer {

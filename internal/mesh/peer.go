@@ -8,6 +8,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
+	"vasterline.dev/vasterline/internal/shaper"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -49,7 +50,9 @@ type PeerConfig struct {
 	Name               string
 	Profile            link.Profile
 	Providers, Drained link.ProviderSet
-	// Addresses is indexed by provider. It is ignored for RoleSite.
+	// The rest is ignored for RoleSite. The rates are those declared for an uplink, or 0.
+	SendKbps, ReceiveKbps uint32
+	// Addresses is indexed by provider.
 	Addresses [wire.MaxProviders]Address
 }
 
@@ -65,6 +68,7 @@ type Peer struct {
 	Owner any
 
 	// Forwarding reads these without the mutex. They fill the first two cache lines, which seldom change.
+	line          accessLine
 	selection     atomic.Uint64 // link.Selection
 	current       atomic.Pointer[peerSession]
 	connectedAt   atomic.Int64
@@ -80,8 +84,9 @@ type Peer struct {
 	_    [16]byte
 
 	// Each GSO batch needs the fields up to timer, which share a cache line.
-	mutex       sync.Mutex
-	lastHeardAt time.Duration
+	mutex         sync.Mutex
+	lastHeardAt   time.Duration
+	rateEstimator shaper.Estimator
 	// staleAddresses are the providers not heard since a site's address changed on another one.
 	staleAddresses link.ProviderSet
 	timer          timer
@@ -105,6 +110,8 @@ func (p *Peer) Configure(config *PeerConfig) {
 	p.link.SetProfile(profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	if p.role != RoleSite {
+		p.line.sendKbps.Store(config.SendKbps)
+		p.line.receiveKbps.Store(config.ReceiveKbps)
 		for provider, address := range config.Addresses {
 			if !config.Providers.Contains(wire.ProviderID(provider)) {
 				address = Address{}

@@ -246,5 +246,9 @@ func (p *Peer) recordRun(now time.Duration, run *receiveRun) time.Duration {
 		}
 		pollAt = min(pollAt, p.link.RecordReception(now, &run.reception))
 	}
-	return min(pollAt, p.link.HandleAcks(now, arrival, run.ackedProviders, &run.acks))
+	pollAt = min(pollAt, p.link.HandleAcks(now, arrival, run.ackedProviders, &run.acks))
+	if run.ackedProviders != 0 && p.role != RoleNeighbor {
+		p.updateLineRate(now)
+	}
+	return pollAt
 }

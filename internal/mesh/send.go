@@ -31,6 +31,8 @@ type Hop struct {
 	IsTraffic bool
 	// IsBulk marks a customer packet that may be held for longer.
 	IsBulk bool
+	// DSCP is for the outer header. A datagram has the highest of its records.
+	DSCP uint8
 }
 
 func (h Hop) getAckRequest() wire.AckRequest {

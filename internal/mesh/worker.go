@@ -76,6 +76,7 @@ type Worker struct {
 	holdLimit time.Duration
 	load      workerLoad
 	handoff   handoff
+	backlog   backlogList
 
 	pipeline pipeline.Pipeline
 	// output takes the GSO batches that are not expedited, while the pipeline has several goroutines.
@@ -202,7 +203,7 @@ func (w *Worker) finishTurn() time.Duration {
 		w.sendBatches(w.now, len(w.batches.held))
 	}
 	w.pollDuePeers()
-	wakeAt := min(w.handler.FinishBatch(), w.now+maxSleep)
+	wakeAt := min(w.handler.FinishBatch(), w.sendBacklog(), w.now+maxSleep)
 	if w.backbone != nil { // Deferrable probes do not wake it.
 		wakeAt = min(wakeAt, link.RoundUpToSlowTick(w.now))
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	keySize   = 32
-	helloSize = 13
+	helloSize = 17
 
 	// InitiationSize covers the type, the ephemeral key, the sealed static key and Hello, and a MAC.
 	InitiationSize = 1 + keySize + keySize + wire.TagSize + helloSize + wire.TagSize + macSize
@@ -36,11 +36,14 @@ type Hello struct {
 	Uplink wire.Uplink
 	// StartTime is when the sender started, in Unix seconds. It only ranks two hosts that run with one key.
 	StartTime uint32
+	// ReceiveKbps is the declared rate of the line towards an edge, or 0.
+	ReceiveKbps uint32
 }
 
 func (h Hello) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID)
-	return binary.BigEndian.AppendUint32(append(encoded, h.Uplink.Encode()), h.StartTime)
+	encoded = binary.BigEndian.AppendUint32(append(encoded, h.Uplink.Encode()), h.StartTime)
+	return binary.BigEndian.AppendUint32(encoded, h.ReceiveKbps)
 }
 
 // Handshake is one side of an unfinished handshake. It is not safe for concurrent use.
@@ -128,7 +131,7 @@ func (h *Handshake) readMessage(message []byte) (initiator, responder *noise.Cip
 	}
 	h.remote = Hello{
 		Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:]),
-		Uplink: wire.ParseUplink(hello[8]), StartTime: binary.BigEndian.Uint32(hello[9:]),
+		Uplink: wire.ParseUplink(hello[8]), StartTime: binary.BigEndian.Uint32(hello[9:]), ReceiveKbps: binary.BigEndian.Uint32(hello[13:]),
 	}
 	return initiator, responder, nil
 }

@@ -17,6 +17,8 @@ type Message struct {
 	Remote      netip.AddrPort
 	// AddressIndex is the index of the local address in Options.Addresses.
 	AddressIndex int
+	// DSCP is for the IP header of a sent message.
+	DSCP uint8
 	// Age is the time from a message's arrival until Receive returned. It is never negative, and it
 	// is 0 across a step of the wall clock.
 	Age time.Duration

@@ -11,12 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var measuresUplinks = flag.Bool("measure-uplinks", false, "measure throughput and failover with two uplinks, which takes 10 minutes")
+var measuresUplinks = flag.Bool("measure-uplinks", false, "measure throughput, failover and queueing on uplinks, which takes 5 minutes")
 
-func startMeasuredUplinks(t *testing.T) (c *cluster, edge, remote host, routers []host) {
+func skipUnlessMeasuring(t *testing.T) {
 	if !*measuresUplinks {
 		t.Skip("needs -measure-uplinks")
 	}
+}
+
+func startMeasuredUplinks(t *testing.T) (c *cluster, edge, remote host, routers []host) {
+	skipUnlessMeasuring(t)
 	c = startCluster(t, "nft", "tc", "iperf3")
 	edge, remote = c.startEdgeWithUplinks(), c.startEdge("red-2")
 	for index := range 2 {
@@ -34,21 +38,24 @@ func (h host) dropEverything() (undo func()) {
 	return func() { h.requireScript("nft delete table inet outage") }
 }
 
+// measureTCP returns the rate of iperf3 between edge and 10.2.0.1 on remote, in Mbit/s.
+func measureTCP(edge, remote host, flags string) float64 {
+	remote.requireScript("iperf3 --server --one-off --daemon")
+	remote.waitUntil("ss -ltn | grep -q 5201")
+	var result struct {
+		End struct {
+			Received struct {
+				Rate float64 `json:"bits_per_second"`
+			} `json:"sum_received"`
+		}
+	}
+	require.NoError(edge.t, json.Unmarshal([]byte(edge.requireScript("iperf3 --client 10.2.0.1 --json %s; sleep 1", flags)), &result))
+	return result.End.Received.Rate / 1e6
+}
+
 func TestMeasureUplinkThroughput(t *testing.T) {
 	c, edge, remote, routers := startMeasuredUplinks(t)
-	measureMbps := func(flags string) float64 {
-		remote.requireScript("iperf3 --server --one-off --daemon")
-		remote.waitUntil("ss -ltn | grep -q 5201")
-		var result struct {
-			End struct {
-				Received struct {
-					Rate float64 `json:"bits_per_second"`
-				} `json:"sum_received"`
-			}
-		}
-		require.NoError(t, json.Unmarshal([]byte(edge.requireScript("iperf3 --client 10.2.0.1 --parallel 16 --time 10 --json %s; sleep 1", flags)), &result))
-		return result.End.Received.Rate / 1e6
-	}
+	measureMbps := func(flags string) float64 { return measureTCP(edge, remote, flags+" --parallel 16 --time 10") }
 	for range 3 {
 		c.waitForEdgeStatus(edge, bothUplinksCarryBulk)
 		time.Sleep(2 * time.Second) // The PoP's hold-down may end later than the edge's.

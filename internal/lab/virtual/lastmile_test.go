@@ -22,3 +22,22 @@ func TestContractedRatesLimitBothDirectionsAndSpareCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsAreRepairedOnLossyOnlyUplink(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 171, popCount: 3}, func(b *backbone) {
+		calls := []*flow{b.startFlow(voice, iad, 2), b.startFlow(voice, 2, iad)}
+		time.Sleep(time.Second)
+		changeCount := b.countPoPChanges()
+		for _, result := range observeFlows(calls, time.Minute, func() { b.degradeUplink(0, "loss_percent: 8") }) {
+			b.t.Logf("%v lost %d of 3000", result.flow, len(result.lostAt))
+			assert.Less(b.t, len(result.lostAt), 30)
+		}
+		assert.LessOrEqual(b.t, b.countPoPChanges()-changeCount, 2)
+		for _, link := range b.sites[iad].node.DescribeLinks() {
+			if link.CarriesCalls {
+				assert.InDelta(b.t, 8, link.LossPercent, 5)
+			}
+		}
+	})
+}

@@ -31,6 +31,8 @@ type Message struct {
 	ReceiveTime int64
 	// HopLimit is the optional TTL of a sent message.
 	HopLimit uint8
+	// DSCP is for the IP header of a sent message.
+	DSCP uint8
 }
 
 // Options describes a socket.

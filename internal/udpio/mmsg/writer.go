@@ -73,6 +73,11 @@ func (w *Writer) encodeHeader(index int) {
 	} else if message.HopLimit != 0 {
 		control = appendControl(control, unix.SOL_IPV6, unix.IPV6_HOPLIMIT, int32(message.HopLimit))
 	}
+	if message.DSCP != 0 && message.Remote.Addr().Is4() {
+		control = appendControl(control, unix.SOL_IP, unix.IP_TOS, int32(message.DSCP)<<2)
+	} else if message.DSCP != 0 {
+		control = appendControl(control, unix.SOL_IPV6, unix.IPV6_TCLASS, int32(message.DSCP)<<2)
+	}
 	w.headers[index] = storage.buildHeader(message.Data, storage.address.encode(message.Remote, w.socket.isIPv6()), len(control))
 }
 

@@ -1,0 +1,190 @@
+package mesh
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/shaper"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// declaredShare of a declared rate leaves the rest to probes and acknowledgements.
+	declaredShare = 0.97
+	// framingSize is what Ethernet with a VLAN tag adds to each datagram, and ISPs count.
+	framingSize = 22
+	// packetSampleInterval is the time between the packets of a link that are parsed for their protocol.
+	packetSampleInterval = 20 * time.Millisecond
+	// An estimated limit applies until the link has carried no expedited packet for callMemory.
+	callMemory = 10 * time.Second
+)
+
+// accessLine is the sending end of one direction of a site's line.
+type accessLine struct {
+	// queue is nil while no packet needs to wait.
+	queue                     atomic.Pointer[lineQueue]
+	nextSampleAt, expeditedAt atomic.Int64
+	// sendKbps is the declared rate of this direction, and receiveKbps that of the other. 0 is unknown.
+	sendKbps, receiveKbps atomic.Uint32
+}
+
+// lineQueue holds the packets that are not expedited. The worker of the peer's timer sends them all, in order.
+type lineQueue struct {
+	peer *Peer
+	// mutex may be taken under Peer.mutex, so no packet is sent under it.
+	mutex sync.Mutex
+	shaper.Queue
+	// isListed means that the queue is in a backlogList.
+	isListed bool
+}
+
+// backlogList holds the queues with packets that one worker must send.
+type backlogList struct {
+	mutex    sync.Mutex
+	added    []*lineQueue
+	hasAdded atomic.Bool
+	// active belongs to the worker.
+	active []*lineQueue
+}
+
+// updateLineRate follows each acknowledgement. It needs the peer's mutex.
+func (p *Peer) updateLineRate(now time.Duration) {
+	line, queue := &p.line, p.line.queue.Load()
+	if queue != nil {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+	}
+	isLimited, rateBps := queue != nil && queue.isListed, declaredShare*1e3*float64(line.sendKbps.Load())
+	if rateBps == 0 && now-time.Duration(line.expeditedAt.Load()) < callMemory {
+		p.rateEstimator.AddDelivery(now, p.link.GetDelivery(), shaper.Load{IsLimited: isLimited, IsElastic: p.link.HasElasticTraffic(now)})
+		rateBps = p.rateEstimator.RateBps
+	} else {
+		p.rateEstimator = shaper.Estimator{}
+	}
+	switch {
+	case queue == nil && rateBps > 0:
+		queue = &lineQueue{peer: p}
+		queue.SetRate(rateBps)
+		line.queue.Store(queue)
+	case queue == nil:
+	case rateBps > 0:
+		queue.SetRate(rateBps)
+	case isLimited:
+		queue.RemoveLimit() // Later packets must not overtake those in the queue.
+	default:
+		line.queue.Store(nil)
+	}
+}
+
+// GetLineLossRate returns link.Delivery.LossRate.
+func (p *Peer) GetLineLossRate() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.link.GetDelivery().LossRate
+}
+
+// shapePacket reports whether the caller must send record now. Otherwise it has been queued or dropped.
+func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
+	w.samplePacket(hop, record.Data)
+	queue := hop.Peer.line.queue.Load()
+	if queue == nil {
+		return true
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if hop.IsExpedited {
+		queue.ChargeBytes(w.now, getLineSize(hop, record.Size()))
+		return true
+	}
+	value := queue.PushEntry(w.now, record.Size())
+	if value == nil {
+		w.node.Drops.Add(drop.RateLimit, 1)
+		return false
+	}
+	if record.Encode(value); !queue.isListed {
+		queue.isListed = true
+		w.node.workers[slices.Index(w.node.timerQueues, hop.Peer.timer.queue)].addBacklog(queue)
+	}
+	return false
+}
+
+func (w *Worker) samplePacket(hop Hop, packet []byte) {
+	peer := hop.Peer
+	if hop.IsExpedited {
+		if w.now-time.Duration(peer.line.expeditedAt.Load()) > time.Second {
+			peer.line.expeditedAt.Store(int64(w.now))
+		}
+	} else if w.now >= time.Duration(peer.line.nextSampleAt.Load()) && len(packet) > link.LimitedMTU {
+		peer.line.nextSampleAt.Store(int64(w.now + packetSampleInterval))
+		if flow := (ippacket.Flow{}); ippacket.Parse(packet, &flow) && hasCongestionControl(&flow) {
+			peer.mutex.Lock()
+			peer.link.RecordElasticTraffic(w.now)
+			peer.mutex.Unlock()
+		}
+	}
+}
+
+// getLineSize bounds what a record takes on the line. Records that share a send take less.
+func getLineSize(hop Hop, valueSize int) int {
+	const datagramOverhead = wire.HeaderSize + wire.TagSize + wire.RecordHeaderSize
+	datagramCount := 1
+	if valueSize+datagramOverhead > getDatagramSize(hop) {
+		datagramCount = 2
+	}
+	return valueSize + datagramCount*(datagramOverhead+hop.Peer.getOverhead(hop.Provider)+framingSize)
+}
+
+// addBacklog may be called by any worker.
+func (w *Worker) addBacklog(queue *lineQueue) {
+	w.backlog.mutex.Lock()
+	w.backlog.added = append(w.backlog.added, queue)
+	w.backlog.mutex.Unlock()
+	w.backlog.hasAdded.Store(true)
+	w.Wake()
+}
+
+// sendBacklog sends the queued packets that are due, and returns when the next are.
+func (w *Worker) sendBacklog() time.Duration {
+	list, next := &w.backlog, link.Never
+	if list.hasAdded.Load() && list.hasAdded.Swap(false) {
+		list.mutex.Lock()
+		list.active, list.added = append(list.active, list.added...), slices.Delete(list.added, 0, len(list.added))
+		list.mutex.Unlock()
+	}
+	list.active = slices.DeleteFunc(list.active, func(queue *lineQueue) bool {
+		dueAt := w.sendQueue(queue)
+		next = min(next, dueAt)
+		return dueAt == link.Never
+	})
+	return next
+}
+
+// sendQueue returns link.Never once queue is empty.
+func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
+	hop := Hop{Peer: queue.peer, Provider: queue.peer.Selection().SelectProvider(wire.AnyProvider, 0), IsTraffic: true}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for {
+		switch value, isStale := queue.PopEntry(w.now); {
+		case isStale:
+			w.node.Drops.Add(drop.RateLimit, 1)
+		case value != nil:
+			queue.ChargeBytes(w.now, getLineSize(hop, len(value)))
+			queue.mutex.Unlock()
+			// Holding the packet, or a handoff, would undo the pacing.
+			copy(w.beginOwnRecord(hop, wire.RecordPacket, len(value), 0), value)
+			w.EndRecord()
+			queue.mutex.Lock()
+		case queue.IsEmpty():
+			queue.isListed = false
+			return link.Never
+		default:
+			return queue.GetReleaseTime(w.now)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package shaper keeps the queue of an access line in the node that sends, where calls can pass it, and
+// not in the ISP's router. A Queue paces packets to a declared rate, or to one that an Estimator finds.
+//
+// It performs no I/O. Every time is a reading of the node's monotonic clock.
+package shaper
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"vasterline.dev/vasterline/internal/qos"
+)
+
+const (
+	// maxBurst is how far a Queue runs ahead of its rate, and so how long a call may wait behind it.
+	maxBurst = 2 * time.Millisecond
+	// releaseInterval lets the packets of a fast line share a wake-up.
+	releaseInterval = maxBurst / 4
+	// A Queue holds queueDuration at its rate. The least size is above the 64 KiB that TCP sends at once.
+	queueDuration              = 80 * time.Millisecond
+	minQueueSize, maxQueueSize = 96 << 10, 4 << 20
+	// maxPacketAge discards what a pause has held, because it may have been forbidden since.
+	maxPacketAge = time.Second
+
+	// An entry is its time (8 bytes), its size (2) and its value.
+	entryHeaderSize = 10
+)
+
+// Queue is a paced FIFO that drops at its tail. It is not safe for concurrent use. The zero value has no rate limit.
+type Queue struct {
+	bucket  qos.Bucket
+	maxSize int
+	// Entries are appended to back, and read from front at frontOffset. The two swap when front is exhausted.
+	front, back []byte
+	frontOffset int
+}
+
+// SetRate sets the rate of the line, in bits per second.
+func (q *Queue) SetRate(rateBps float64) {
+	q.bucket.SetRate(rateBps)
+	q.maxSize = int(min(rateBps/8*queueDuration.Seconds(), maxQueueSize))
+}
+
+// RemoveLimit makes all entries due.
+func (q *Queue) RemoveLimit() { q.SetRate(math.Inf(1)) }
+
+// ChargeBytes accounts for a packet that passes the queue.
+func (q *Queue) ChargeBytes(now time.Duration, lineBytes int) {
+	q.bucket.AddBytes(now, lineBytes, queueDuration)
+}
+
+// IsEmpty reports whether no entry waits.
+func (q *Queue) IsEmpty() bool { return q.getSize() == 0 }
+
+func (q *Queue) getSize() int { return len(q.front) - q.frontOffset + len(q.back) }
+
+// PushEntry returns the space for a value, which the caller fills before the next call. It returns nil if the queue is full.
+func (q *Queue) PushEntry(now time.Duration, valueSize int) []byte {
+	if q.getSize() >= max(q.maxSize, minQueueSize) {
+		return nil
+	}
+	q.back = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize))
+	start := len(q.back)
+	q.back = slices.Grow(q.back, valueSize)[:start+valueSize]
+	return q.back[start:]
+}
+
+// PopEntry returns the next value if it is due, or nil. It is valid until the next PopEntry. The caller
+// discards it if it is stale, and otherwise calls ChargeBytes.
+func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
+	if q.IsEmpty() || q.bucket.GetBacklog(now) > maxBurst {
+		return nil, false
+	}
+	if q.frontOffset == len(q.front) {
+		q.front, q.back, q.frontOffset = q.back, q.front[:0], 0
+	}
+	entry := q.front[q.frontOffset:]
+	value = entry[entryHeaderSize:][:binary.BigEndian.Uint16(entry[8:])]
+	q.frontOffset += entryHeaderSize + len(value)
+	return value, now-time.Duration(binary.BigEndian.Uint64(entry)) > maxPacketAge
+}
+
+// GetReleaseTime returns when to call PopEntry again.
+func (q *Queue) GetReleaseTime(now time.Duration) time.Duration {
+	return now + max(q.bucket.GetBacklog(now)-maxBurst, 0) + releaseInterval
+}
