@@ -28,7 +28,8 @@ type Delivery struct {
 	ByteCount, LostCount uint64
 	ReceiveTime          wire.Timestamp
 	// QueueDelay is how much the latest acknowledged datagram exceeded the least delay of its path.
-	QueueDelay, RoundTrip time.Duration
+	QueueDelay        time.Duration
+	RoundTrip, Jitter time.Duration
 	// LossRate is that of the paths that traffic has taken, without the loss that it has caused itself.
 	LossRate float64
 }
@@ -59,7 +60,7 @@ func (l *Link) recordDelivery(now time.Duration, acked *path, ack *wire.Ack, was
 	state.ByteCount += uint64(ack.ByteCount - acked.lastAck.ByteCount)
 	state.LostCount += uint64(max(samples.lostCount, 0))
 	if ack.ReceiveTime.Sub(state.ReceiveTime) > 0 || now-state.sampledAt > time.Second {
-		state.ReceiveTime, state.RoundTrip = ack.ReceiveTime, acked.delay.roundTrip
+		state.ReceiveTime, state.RoundTrip, state.Jitter = ack.ReceiveTime, acked.delay.roundTrip, acked.delay.jitter
 		state.QueueDelay = max((ack.ReceiveTime - ack.SendTime).Sub(acked.delay.floor.rawDelay), 0)
 		if !l.hasTraffic(now) {
 			state.LossRate *= max(1-float64(now-state.sampledAt)/float64(lineLossMemory), 0)

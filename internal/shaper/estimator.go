@@ -10,12 +10,15 @@ import (
 // The values were chosen with the measurements in journal/last-mile.md.
 const (
 	// windowDuration holds three acknowledgements of a call. Their minimum filters jitter.
-	windowDuration = 60 * time.Millisecond
+	windowDuration                = 60 * time.Millisecond
+	minWindowDuration, surgeDelay = 15 * time.Millisecond, 10 * time.Millisecond
+	// Uniform jitter spans jitterFactor times its mean difference.
+	jitterFactor = 3
 	// A line is taken to be between these rates. A faster one's delay is more likely that of a busy host.
 	minRateBps, maxRateBps = link.MinLineRateBps, 500e6
-	// The limit is below the capacity by what empties the queue in drainDuration, within these shares.
-	drainDuration                = 200 * time.Millisecond
-	minDrainShare, cruisingShare = 0.7, 0.95
+	// The limit is below the capacity by what empties the queue in drainDuration and a round trip, within these shares.
+	drainDuration                = 80 * time.Millisecond
+	minDrainShare, cruisingShare = 0.5, 0.95
 	// The limit then grows by minGrowth a window, and faster once it is well above the last capacity.
 	minGrowth, maxGrowth = 0.003, 0.1
 	// A delay that has not fallen after a round trip and responseTimeout is not this sender's queue.
@@ -50,7 +53,14 @@ type Load struct {
 func (e *Estimator) AddDelivery(now time.Duration, delivery link.Delivery, load Load) {
 	start, delay := e.windowStart, min(e.windowDelay, delivery.QueueDelay)
 	elapsed := delivery.ReceiveTime.Sub(start.ReceiveTime)
-	if e.windowDelay = delay; elapsed.Abs() < windowDuration {
+	threshold := e.foreignDelay + link.StandingQueueDelay + jitterFactor*delivery.Jitter
+	// A transfer that starts fills the line's queue within one window, so two samples of a long queue suffice.
+	isSurge := e.drainDeadline == 0 && delivery.QueueDelay >= threshold+surgeDelay
+	if isSurge && delay < threshold {
+		e.windowStart, e.windowDelay = delivery, delivery.QueueDelay
+		return
+	}
+	if e.windowDelay = delay; elapsed.Abs() < windowDuration && (!isSurge || elapsed < minWindowDuration) {
 		return
 	}
 	e.windowStart, e.windowDelay = delivery, delivery.QueueDelay
@@ -61,7 +71,7 @@ func (e *Estimator) AddDelivery(now time.Duration, delivery link.Delivery, load 
 	deliveredBps := 8 * float64(delivery.ByteCount-start.ByteCount) / elapsed.Seconds()
 	mayBeFull := (load.IsElastic || load.IsLimited || delivery.LostCount > start.LostCount) && deliveredBps >= minRateBps && deliveredBps <= maxRateBps
 	switch {
-	case delay-e.foreignDelay >= link.StandingQueueDelay && (mayBeFull || e.drainDeadline != 0):
+	case delay >= threshold && (mayBeFull || e.drainDeadline != 0):
 		e.drainQueue(now, delivery, deliveredBps)
 	case e.RateBps != 0:
 		e.drainDeadline, e.RateBps = 0, max(e.RateBps, cruisingShare*e.capacityBps)
@@ -87,5 +97,5 @@ func (e *Estimator) drainQueue(now time.Duration, delivery link.Delivery, delive
 		return
 	}
 	e.capacityBps, e.drainedDelay = max(e.capacityBps, deliveredBps), max(e.drainedDelay, delay-link.StandingQueueDelay)
-	e.RateBps = e.capacityBps * min(max(1-float64(delay-e.foreignDelay)/float64(drainDuration), minDrainShare), cruisingShare)
+	e.RateBps = e.capacityBps * min(max(1-float64(delay-e.foreignDelay)/float64(drainDuration+delivery.RoundTrip), minDrainShare), cruisingShare)
 }

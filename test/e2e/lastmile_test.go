@@ -55,8 +55,8 @@ func TestMeasureCallBesideTransfer(t *testing.T) {
 			remote := c.startEdge("red-2")
 			edge, _ := c.startEdgeBehindLine(rates)
 			edge.waitUntilReachable("10.2.0.1")
-			t.Logf("download alone: %.1f Mbit/s", measureTCP(edge, remote, "--reverse --parallel 4 --time 5"))
-			for _, flags := range []string{"--reverse", ""} {
+			t.Logf("download alone: %.1f Mbit/s", measureTCP(edge, remote, "--reverse -C cubic --parallel 4 --time 5"))
+			for _, flags := range []string{"--reverse -C cubic", "-C bbr"} {
 				idle := edge.measureVoiceRoundTrips(time.Second)
 				var loaded []float64
 				var group sync.WaitGroup
@@ -65,7 +65,7 @@ func TestMeasureCallBesideTransfer(t *testing.T) {
 				group.Wait()
 				require.Greater(t, len(loaded), 900)
 				base := idle[len(idle)/2]
-				t.Logf("%9s: %.1f Mbit/s; voice has %d of 1000 replies, p50 %+.1f ms, p99 %+.1f ms, maximum %+.1f ms",
+				t.Logf("%s: %.1f Mbit/s; voice has %d of 1000 replies, p50 %+.1f ms, p99 %+.1f ms, maximum %+.1f ms",
 					flags, rateMbps, len(loaded), loaded[len(loaded)/2]-base, loaded[len(loaded)*99/100]-base, slices.Max(loaded)-base)
 			}
 		})
