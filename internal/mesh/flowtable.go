@@ -52,15 +52,15 @@ func (t *flowTable) selectPeer(now time.Duration, flow *ippacket.Flow, ranking *
 func selectByTurn(peers []*Peer, turn uint32) *Peer {
 	var totalKbps uint64
 	for _, peer := range peers {
-		if peer.line.sendKbps.Load() == 0 {
+		if peer.sendKbps.Load() == 0 {
 			return peers[turn%uint32(len(peers))]
 		}
-		totalKbps += uint64(peer.line.sendKbps.Load())
+		totalKbps += uint64(peer.sendKbps.Load())
 	}
 	// Reversed bits spread any run of consecutive turns evenly.
 	position := int64(uint64(bits.Reverse32(turn)) * totalKbps >> 32)
 	for _, peer := range peers {
-		if position -= int64(peer.line.sendKbps.Load()); position < 0 {
+		if position -= int64(peer.sendKbps.Load()); position < 0 {
 			return peer
 		}
 	}

@@ -51,3 +51,13 @@ func TestSelectingAnUplinkDoesNotAllocate(t *testing.T) {
 	ranking, packet := &uplinkRanking{bulkPeers: newUplinkPeers()}, ippacket.AppendUDP(nil, newTestFlow(ippacket.ProtocolUDP, 1), nil)
 	assert.Zero(t, testing.AllocsPerRun(100, func() { set.selectBulkPeer(time.Hour, ranking, packet) }))
 }
+
+func TestNewFlowsFollowDeclaredRates(t *testing.T) {
+	peers, counts := newUplinkPeers(), [2]int{}
+	peers[0].sendKbps.Store(30_000)
+	peers[1].sendKbps.Store(10_000)
+	for turn := range uint32(16) {
+		counts[selectByTurn(peers, 5+turn).uplink.Index]++
+	}
+	assert.Equal(t, [2]int{12, 4}, counts)
+}

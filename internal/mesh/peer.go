@@ -68,7 +68,6 @@ type Peer struct {
 	Owner any
 
 	// Forwarding reads these without the mutex. They fill the first two cache lines, which seldom change.
-	line          accessLine
 	selection     atomic.Uint64 // link.Selection
 	current       atomic.Pointer[peerSession]
 	connectedAt   atomic.Int64
@@ -81,24 +80,26 @@ type Peer struct {
 	node     *Node
 	// The mutex guards the content of link.
 	link *link.Link
-	_    [16]byte
+	line accessLine
 
 	// Each GSO batch needs the fields up to timer, which share a cache line.
-	mutex         sync.Mutex
-	lastHeardAt   time.Duration
-	rateEstimator shaper.Estimator
+	mutex       sync.Mutex
+	lastHeardAt time.Duration
 	// staleAddresses are the providers not heard since a site's address changed on another one.
 	staleAddresses link.ProviderSet
 	timer          timer
 
-	name       string
-	isLocal    bool
-	addresses  [wire.MaxProviders]Address
-	qualities  [wire.MaxProviders]link.Quality
-	initiation initiation
-	keyCopy    keyCopy
-	nextKeyID  uint8
-	isRemoved  bool
+	name          string
+	isLocal       bool
+	addresses     [wire.MaxProviders]Address
+	qualities     [wire.MaxProviders]link.Quality
+	initiation    initiation
+	keyCopy       keyCopy
+	nextKeyID     uint8
+	isRemoved     bool
+	rateEstimator shaper.Estimator
+	// sendKbps is the declared rate of an access line towards the peer, and receiveKbps that from it. 0 is unknown.
+	sendKbps, receiveKbps atomic.Uint32
 }
 
 // Configure replaces the paths to the peer. Paths that remain keep their measurements.
@@ -110,8 +111,8 @@ func (p *Peer) Configure(config *PeerConfig) {
 	p.link.SetProfile(profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	if p.role != RoleSite {
-		p.line.sendKbps.Store(config.SendKbps)
-		p.line.receiveKbps.Store(config.ReceiveKbps)
+		p.sendKbps.Store(config.SendKbps)
+		p.receiveKbps.Store(config.ReceiveKbps)
 		for provider, address := range config.Addresses {
 			if !config.Providers.Contains(wire.ProviderID(provider)) {
 				address = Address{}

@@ -111,7 +111,7 @@ func (p *Peer) newHello() session.Hello {
 		p.nextKeyID++
 		index := uint32(p.getSteeringByte())<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
 		if p.FindSession(p.nextKeyID) == nil && table.findSession(index) == nil && lookUp(table, table.initiators, index) == nil {
-			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink, StartTime: uint32(p.node.startTime.Unix()), ReceiveKbps: p.line.receiveKbps.Load()}
+			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink, StartTime: uint32(p.node.startTime.Unix()), ReceiveKbps: p.receiveKbps.Load()}
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 	}
 	p.current.Store(confirmed)
 	if p.role == RoleSite {
-		p.line.sendKbps.Store(confirmed.Remote.ReceiveKbps)
+		p.sendKbps.Store(confirmed.Remote.ReceiveKbps)
 	}
 	if previous == nil || previous.Remote.BootID != confirmed.Remote.BootID {
 		p.removeSessions(func(s *peerSession) bool { return s.isConfirmed && s.Remote.BootID != confirmed.Remote.BootID })

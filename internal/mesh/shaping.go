@@ -18,8 +18,6 @@ const (
 	declaredShare = 0.97
 	// framingSize is what Ethernet with a VLAN tag adds to each datagram, and ISPs count.
 	framingSize = 22
-	// packetSampleInterval is the time between the packets of a link that are parsed for their protocol.
-	packetSampleInterval = 20 * time.Millisecond
 	// An estimated limit applies until the link has carried no expedited packet for callMemory.
 	callMemory = 10 * time.Second
 )
@@ -27,10 +25,9 @@ const (
 // accessLine is the sending end of one direction of a site's line.
 type accessLine struct {
 	// queue is nil while no packet needs to wait.
-	queue                     atomic.Pointer[lineQueue]
-	nextSampleAt, expeditedAt atomic.Int64
-	// sendKbps is the declared rate of this direction, and receiveKbps that of the other. 0 is unknown.
-	sendKbps, receiveKbps atomic.Uint32
+	queue atomic.Pointer[lineQueue]
+	// These are the times of the last parsed packet and the last expedited one, in flowTimeUnit.
+	sampledTick, expeditedTick atomic.Uint32
 }
 
 // lineQueue holds the packets that are not expedited. The worker of the peer's timer sends them all, in order.
@@ -59,8 +56,9 @@ func (p *Peer) updateLineRate(now time.Duration) {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
 	}
-	isLimited, rateBps := queue != nil && queue.isListed, declaredShare*1e3*float64(line.sendKbps.Load())
-	if rateBps == 0 && now-time.Duration(line.expeditedAt.Load()) < callMemory {
+	isLimited, rateBps := queue != nil && queue.isListed, declaredShare*1e3*float64(p.sendKbps.Load())
+	callAge := time.Duration(int32(uint32(now/flowTimeUnit)-line.expeditedTick.Load())) * flowTimeUnit
+	if rateBps == 0 && callAge.Abs() < callMemory {
 		p.rateEstimator.AddDelivery(now, p.link.GetDelivery(), shaper.Load{IsLimited: isLimited, IsElastic: p.link.HasElasticTraffic(now)})
 		rateBps = p.rateEstimator.RateBps
 	} else {
@@ -113,14 +111,15 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	return false
 }
 
+// samplePacket notes the kinds of traffic on a line, from one packet per flowTimeUnit.
 func (w *Worker) samplePacket(hop Hop, packet []byte) {
-	peer := hop.Peer
+	peer, tick := hop.Peer, uint32(w.now/flowTimeUnit)
 	if hop.IsExpedited {
-		if w.now-time.Duration(peer.line.expeditedAt.Load()) > time.Second {
-			peer.line.expeditedAt.Store(int64(w.now))
+		if peer.line.expeditedTick.Load() != tick {
+			peer.line.expeditedTick.Store(tick)
 		}
-	} else if w.now >= time.Duration(peer.line.nextSampleAt.Load()) && len(packet) > link.LimitedMTU {
-		peer.line.nextSampleAt.Store(int64(w.now + packetSampleInterval))
+	} else if len(packet) > link.LimitedMTU && peer.line.sampledTick.Load() != tick {
+		peer.line.sampledTick.Store(tick)
 		if flow := (ippacket.Flow{}); ippacket.Parse(packet, &flow) && hasCongestionControl(&flow) {
 			peer.mutex.Lock()
 			peer.link.RecordElasticTraffic(w.now)
