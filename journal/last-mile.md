@@ -3,7 +3,7 @@
 ## The problem
 
 A download on a 20 Mbit/s line filled the ISP's queue, and added 46 ms to the median round trip of a call. Its loss also graded the link lossy, and moved the edge
-to its standby PoP for up to 0.9 s, 11 times in 150 s.
+to its standby PoP for up to 0.9 s, 10 times in 150 s.
 
 ## Where the queue is
 

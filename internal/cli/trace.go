@@ -72,7 +72,11 @@ func formatTrace(trace *vasterlinev1.TraceResponse) string {
 	hops := newTextTable("COPY", "FROM", "TO", "PROVIDER", "STATE", "DELAY MS", "PROBE ROUND TRIP MS")
 	for index, route := range trace.Routes {
 		for _, hop := range route.Hops {
-			hops.addRow(index+1, hop.From, hop.To, hop.Provider, hop.State, formatOptionalDelay(hop.DelayMs), formatOptionalDelay(hop.RoundTripMs))
+			state := hop.State
+			if hop.GetLossPercent() >= 1 {
+				state += fmt.Sprintf(" (%.0f%% loss)", hop.GetLossPercent())
+			}
+			hops.addRow(index+1, hop.From, hop.To, hop.Provider, state, formatOptionalDelay(hop.DelayMs), formatOptionalDelay(hop.RoundTripMs))
 		}
 	}
 	return summary.String() + "\n" + hops.String()

@@ -196,6 +196,7 @@ func (t *trace) buildAccessHop(from, to string, path wire.TracedPath) *vasterlin
 	hop := t.buildHop(from, to, path)
 	if path.RoundTripMicros > 0 {
 		hop.DelayMs = convertToMilliseconds(time.Duration(path.RoundTripMicros) * time.Microsecond / 2)
+		hop.LossPercent = new(float64(path.LossPermille) / 10)
 	}
 	return hop
 }

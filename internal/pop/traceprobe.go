@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
@@ -145,6 +146,9 @@ func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.T
 		return wire.TracedPath{Provider: provider, Quality: uint8(site.getQuality())}
 	}
 	path := describeSelection(site.getPeer().Selection(), wire.AnyProvider, copyNumber)
+	if path.LossPermille = uint16(1000 * site.getPeer().GetLineLossRate()); site.getPeer().Selection().GetRepairCopyCount() > 0 {
+		path.Quality = min(path.Quality, uint8(health.Lossy))
+	}
 	measurements, _ := site.getPeer().AppendMeasurements(nil)
 	for _, measurement := range measurements {
 		if measurement.Provider == path.Provider {

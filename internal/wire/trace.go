@@ -21,8 +21,9 @@ type TracedPath struct {
 	Provider ProviderID
 	// Quality is a health.State.
 	Quality uint8
-	// RoundTripMicros is 0 unless the path leads to an edge.
+	// These are 0 unless the path leads to an edge.
 	RoundTripMicros uint32
+	LossPermille    uint16
 }
 
 // Type implements Message.

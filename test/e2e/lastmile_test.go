@@ -71,3 +71,18 @@ func TestMeasureCallBesideTransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestTraceAndStatusReportLossyLine(t *testing.T) {
+	c := startCluster(t, "nft", "tc")
+	c.startEdge("red-2")
+	edge, router := c.startEdgeBehindLine("")
+	edge.waitUntilReachable("10.2.0.1")
+	router.requireScript(`nft 'table ip loss { chain forward { type filter hook forward priority 0
+		iifname lan numgen inc mod 13 0 drop; iifname wan numgen inc mod 13 0 drop; }; }'`)
+	edge.requireScript("ping -q -Q 0xb8 -i 0.005 -c 400 10.2.0.1")
+	c.waitForEdgeStatus(edge, "calls are sent in several copies")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, _ := c.runCLI("trace red-2 10.1.0.1")
+		assert.Regexp(t, `red-1 .*lossy \(\d+% loss\)`, output)
+	}, 10*time.Second, 100*time.Millisecond)
+}

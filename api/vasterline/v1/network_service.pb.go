@@ -2296,7 +2296,9 @@ type TraceHop struct {
 	// Half of what the hop adds to the round trip. For an edge, half the base round trip of its path.
 	DelayMs *float64 `protobuf:"fixed64,5,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
 	// Of the fastest probe from the ingress to the PoP `to`. Absent if none returned.
-	RoundTripMs   *float64 `protobuf:"fixed64,6,opt,name=round_trip_ms,json=roundTripMs,proto3,oneof" json:"round_trip_ms,omitempty"`
+	RoundTripMs *float64 `protobuf:"fixed64,6,opt,name=round_trip_ms,json=roundTripMs,proto3,oneof" json:"round_trip_ms,omitempty"`
+	// For an edge: the recent loss from its PoP to it, before any repair.
+	LossPercent   *float64 `protobuf:"fixed64,7,opt,name=loss_percent,json=lossPercent,proto3,oneof" json:"loss_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2369,6 +2371,13 @@ func (x *TraceHop) GetDelayMs() float64 {
 func (x *TraceHop) GetRoundTripMs() float64 {
 	if x != nil && x.RoundTripMs != nil {
 		return *x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *TraceHop) GetLossPercent() float64 {
+	if x != nil && x.LossPercent != nil {
+		return *x.LossPercent
 	}
 	return 0
 }
@@ -2787,16 +2796,18 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\":\n" +
 	"\vTracedRoute\x12+\n" +
-	"\x04hops\x18\x01 \x03(\v2\x17.vasterline.v1.TraceHopR\x04hops\"\xc8\x01\n" +
+	"\x04hops\x18\x01 \x03(\v2\x17.vasterline.v1.TraceHopR\x04hops\"\x81\x02\n" +
 	"\bTraceHop\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
 	"\bprovider\x18\x03 \x01(\tR\bprovider\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1e\n" +
 	"\bdelay_ms\x18\x05 \x01(\x01H\x00R\adelayMs\x88\x01\x01\x12'\n" +
-	"\rround_trip_ms\x18\x06 \x01(\x01H\x01R\vroundTripMs\x88\x01\x01B\v\n" +
+	"\rround_trip_ms\x18\x06 \x01(\x01H\x01R\vroundTripMs\x88\x01\x01\x12&\n" +
+	"\floss_percent\x18\a \x01(\x01H\x02R\vlossPercent\x88\x01\x01B\v\n" +
 	"\t_delay_msB\x10\n" +
-	"\x0e_round_trip_ms\"\xba\x01\n" +
+	"\x0e_round_trip_msB\x0f\n" +
+	"\r_loss_percent\"\xba\x01\n" +
 	"\x11ListEventsRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x10\n" +
