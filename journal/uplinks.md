@@ -21,6 +21,9 @@ Independent links needed three additions:
 An access link is unresponsive 80 ms after its acknowledgement is overdue, which would use up most of a 150 ms gap. So the second uplink gets copies
 from the moment of the overdue acknowledgement, and calls move only once the link is down. Gaps: 60 to 80 ms in virtual time, 52 and 56 ms in namespaces.
 
+With real edges, `trading` then lost 1 to 3 packets in most failures, and none in virtual time. The two `ping` streams of the measurement had one flow label and
+different DSCPs, so their hints overwrote each other, as they would inside an IPsec tunnel. A hint now applies to a label and a DSCP.
+
 Other classes first waited for the link to be down: 680 to 920 ms. Moving them when it is unresponsive still gave 640 to 780 ms, because the PoP
 reported the whole site as unresponsive, and the ingress moved flows to the standby PoP, which did not know of the failure. A site is now
 unresponsive only if its second uplink is overdue too: 160 to 220 ms.

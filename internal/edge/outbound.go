@@ -76,7 +76,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		return drop.TooBig
 	}
 	s.correctICMPSource(packet)
-	s.sendCopies(active, s.node.treatments.byLabel[s.flow.Label(s.node.site)], wire.Packet{Data: packet})
+	s.sendCopies(active, s.node.treatments.byFlow[wire.HintedFlow{FlowLabel: s.flow.Label(s.node.site), DSCP: s.flow.DSCP}], wire.Packet{Data: packet})
 	return drop.None
 }
 
@@ -92,23 +92,23 @@ func (n *Node) sendTooBig(cause []byte) {
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
 	mutex   sync.RWMutex
-	byLabel map[uint32]wire.Treatment
+	byFlow map[wire.HintedFlow]wire.Treatment
 }
 
 func (t *treatmentTable) applyHint(hint wire.FlowHint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.byLabel == nil || len(t.byLabel) >= maxHintedFlows {
-		t.byLabel = map[uint32]wire.Treatment{}
+	if t.byFlow == nil || len(t.byFlow) >= maxHintedFlows {
+		t.byFlow = map[wire.HintedFlow]wire.Treatment{}
 	}
-	t.byLabel[hint.FlowLabel] = hint.Treatment
+	t.byFlow[hint.HintedFlow] = hint.Treatment
 }
 
 // clearDiversions follows a change of the active PoP. The previous one's hints would divert flows back to it.
 func (t *treatmentTable) clearDiversions() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for label := range t.byLabel {
-		t.byLabel[label] &^= wire.StandbyTreatments
+	for flow := range t.byFlow {
+		t.byFlow[flow] &^= wire.StandbyTreatments
 	}
 }

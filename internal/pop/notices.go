@@ -81,7 +81,7 @@ func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket
 	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
 		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
-			w.sendSiteMessage(edge.GetBestPeer(), wire.FlowHint{FlowLabel: packet.flowLabel, Treatment: expected}, nil)
+			w.sendSiteMessage(edge.GetBestPeer(), wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}, nil)
 		}
 	}
 }

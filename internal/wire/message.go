@@ -78,9 +78,15 @@ type Notice struct {
 	Reason health.Reason
 }
 
+// HintedFlow includes the DSCP, because packets with one label can belong to several classes.
+type HintedFlow struct {
+	FlowLabel uint32
+	DSCP      uint8
+}
+
 // FlowHint tells an edge the treatment that the policy gives a flow.
 type FlowHint struct {
-	FlowLabel uint32
+	HintedFlow
 	Treatment Treatment
 }
 
