@@ -5,6 +5,9 @@ credentials_directory: /var/lib/vasterline/edge/credentials
 metrics_listen: 127.0.0.1:7492
 log_level: info
 log_format: json
+uplinks:
+  - {interface: wan0, upload_mbps: 20, download_mbps: 100}
+  - {interface: wwan0, metered: true}
 tun:
   name: vasterline0
   addresses: [10.1.0.1/32]

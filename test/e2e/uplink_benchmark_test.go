@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"flag"
-	"sync"
 	"testing"
 	"time"
 
@@ -76,18 +75,10 @@ func TestMeasureUplinkFailover(t *testing.T) {
 	c, edge, _, routers := startMeasuredUplinks(t)
 	for index, router := range routers {
 		c.waitForEdgeStatus(edge, bothUplinksCarryBulk)
-		var group sync.WaitGroup
-		var voice, trading string
-		group.Go(func() { voice, _ = edge.runScript("ping -D -Q 0xb8 -i 0.02 -c 200 10.2.0.1") })
-		group.Go(func() { trading, _ = edge.runScript("ping -q -Q 0x80 -i 0.01 -c 300 10.2.0.1") })
-		time.Sleep(2 * time.Second)
-		undo := router.dropEverything()
-		group.Wait()
+		voice, undo := failUplinkUnderTraffic(edge, router)
 		undo()
 		gap := findLongestGap(t, voice, time.Time{}) - 20*time.Millisecond
 		t.Logf("uplink %d: voice gap %v", index, gap.Round(time.Millisecond))
 		assert.LessOrEqual(t, gap, 150*time.Millisecond)
-		assert.Contains(t, voice, "icmp_seq=200 ")
-		assert.Contains(t, trading, "300 received, 0% packet loss")
 	}
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +41,21 @@ func (c *cluster) waitForEdgeStatus(edge host, pattern string) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
+// failUplinkUnderTraffic requires that a call resumes and that trading loses nothing, although the two differ only
+// in their DSCP. It returns the output of the call's `ping -D`.
+func failUplinkUnderTraffic(edge, router host) (voice string, undo func()) {
+	var group sync.WaitGroup
+	var trading string
+	group.Go(func() { voice, _ = edge.runScript("ping -D -Q 0xb8 -i 0.02 -c 200 10.2.0.1") })
+	group.Go(func() { trading, _ = edge.runScript("ping -q -Q 0x80 -i 0.01 -c 300 10.2.0.1") })
+	time.Sleep(2 * time.Second)
+	undo = router.dropEverything()
+	group.Wait()
+	assert.Contains(edge.t, voice, "icmp_seq=200 ")
+	assert.Contains(edge.t, trading, "300 received, 0% packet loss")
+	return voice, undo
+}
+
 func TestUplinksAppearShareFlowsAndFail(t *testing.T) {
 	c := startCluster(t, "nft")
 	edge, remote := c.startEdgeWithUplinks(), c.startEdge("red-2")
@@ -67,7 +83,7 @@ func TestUplinksAppearShareFlowsAndFail(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &status))
 	assert.Greater(t, min(status.Links[0].ReceivedBytes, status.Links[1].ReceivedBytes), 1<<20)
 
-	routers[0].requireScript("echo 0 > /proc/sys/net/ipv4/ip_forward")
+	failUplinkUnderTraffic(edge, routers[0])
 	c.waitForEdgeStatus(edge, `west +isp1 +down .*probes are not answered\nwest +isp2 .*calls,bulk`)
 	for range 2 {
 		requireDownload(edge, remote, "10.2.0.1")
