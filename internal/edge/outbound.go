@@ -91,7 +91,7 @@ func (n *Node) sendTooBig(cause []byte) {
 // treatmentTable caches the PoP's hints for flows that are expedited or duplicated. A wrong or
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
-	mutex   sync.RWMutex
+	mutex  sync.RWMutex
 	byFlow map[wire.HintedFlow]wire.Treatment
 }
 
