@@ -41,6 +41,14 @@ func formatNodeWarnings(status *vasterlinev1.GetNetworkStatusResponse) (text str
 	if len(status.CopiedNodes) > 0 {
 		text += fmt.Sprintf("Warning: two hosts run as %s. One is refused; stop it, or revoke the identity if it was stolen.\n", abbreviateList(status.CopiedNodes, 5))
 	}
+	const maxShownFailures = 5
+	for index, failure := range status.HandshakeFailures {
+		if index == maxShownFailures {
+			text += "Warning: more handshakes fail; --output json lists them.\n"
+			break
+		}
+		text += fmt.Sprintf("Warning: no session from %s.\n", formatCell(failure))
+	}
 	if len(status.OutdatedEdges) > 0 {
 		text += fmt.Sprintf("Warning: upgrade the edges that do not understand their assignment: %s.\n", abbreviateList(status.OutdatedEdges, 5))
 	}

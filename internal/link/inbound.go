@@ -83,7 +83,8 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 		state.limitedSize.recordArrival(header.SendTime)
 	}
 	if header.AckRequest == wire.AckFast {
-		if now-state.lastFastRequestAt < expeditedLinger || reception.DatagramCount > 1 { // A single request only tests a path that is down.
+		// A single request only tests a path that was down. The grant of an idle link may allow just one a second.
+		if now-state.lastFastRequestAt < 2*time.Second || reception.DatagramCount > 1 {
 			l.activeAt = now
 		}
 		state.lastFastRequestAt = now

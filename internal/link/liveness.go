@@ -206,7 +206,9 @@ func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
 	}
 	// A node that was paused starts its check late, and has yet to give the peer time to answer.
 	overdueAt = max(overdueAt, l.check.startedAt)
-	silentAt, downAt := overdueAt+max(timeouts.unresponsive, l.getStallAllowance(now)), Never
+	unresponsiveAt, downAt := overdueAt+max(timeouts.unresponsive, l.getStallAllowance(now)), Never
+	// At the onset of jitter, acknowledgements are late but keep coming.
+	unresponsiveAt = max(unresponsiveAt, l.lastAckAt+ackDelays[wire.AckFast]+maxJitter)
 	if overdueCount == aliveCount {
 		downAt = max(overdueAt+timeouts.down, min(l.lastAckAt, overdueAt)+maxStall)
 	}
@@ -216,11 +218,11 @@ func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
 			l.failPath(now, overdueAt, failed, health.TimedOut, health.MinFlapDuration)
 		}
 		return Never
-	case silentAt <= l.readAt:
+	case unresponsiveAt <= l.readAt:
 		l.check.isUnresponsive = true
 		return downAt
 	}
-	return min(silentAt, downAt)
+	return min(unresponsiveAt, downAt)
 }
 
 func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, reason health.Reason, retryDuration time.Duration) {

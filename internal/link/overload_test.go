@@ -49,7 +49,7 @@ func TestRepeatedChecksStayWithinThePeersGrant(t *testing.T) {
 	}
 	grantedCount := (duration + scheduler.BurstDuration).Seconds()
 	assert.Greater(t, countProbes(1000, time.Second), 5*grantedCount)
-	assert.LessOrEqual(t, countProbes(1, maxCheckWait), grantedCount)
+	assert.InDelta(t, grantedCount, countProbes(1, maxCheckWait), 1)
 	assert.LessOrEqual(t, countProbes(1, time.Second), grantedCount*(1+scheduler.LivenessRate))
 }
 

@@ -163,7 +163,9 @@ func (l *Link) planPaddedProbe(now time.Duration, current *path, state *sizeDete
 	case actions.Probes[current.provider].PaddedSize != 0:
 		state.nextProbeAt = now + Tick
 	case !l.admitSizeProbe(now, state):
-		state.nextProbeAt = now + activeSizeProbeInterval
+		if state.nextProbeAt = now + activeSizeProbeInterval; state.isUrgent && l.hasTraffic(now) { // Its grant may be about to rise.
+			state.nextProbeAt = now + 2*SlowTick
+		}
 	default:
 		request, nextProbeAt := wire.AckNone, l.getIdleSizeProbeTime(now, current)
 		if state.isMTULimited() && retryInterval > 0 {

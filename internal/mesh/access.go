@@ -82,8 +82,3 @@ func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.
 		w.EndRecord()
 	}
 }
-
-// SendControl queues a record other than a customer packet on the best path to peer.
-func (w *Worker) SendControl(peer *Peer, recordType wire.RecordType, value []byte) {
-	w.SendRecord(Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsExpedited: true}, recordType, value)
-}

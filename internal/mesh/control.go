@@ -28,3 +28,24 @@ func (w *Worker) recordQueueingDelay(first wire.Header, age time.Duration) {
 		w.node.Monitor.Scheduler.RecordDelay(w.now, age)
 	}
 }
+
+// SendControl queues a record other than a customer packet on the best path to peer. If the scheduler
+// refuses it, the record is lost, as it could be on the way.
+func (w *Worker) SendControl(peer *Peer, recordType wire.RecordType, value []byte) {
+	if w.AdmitControl(peer, getRecordPriority(recordType, value)) {
+		w.SendRecord(Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsExpedited: true}, recordType, value)
+	}
+}
+
+func getRecordPriority(recordType wire.RecordType, value []byte) scheduler.Priority {
+	if recordType == wire.RecordStatus {
+		return scheduler.Liveness
+	}
+	if recordType == wire.RecordMessage {
+		switch wire.ParseMessageType(value) {
+		case wire.MessageAssignmentRequest, wire.MessageAssignmentChunk, wire.MessageConfigRequest, wire.MessageConfigChunk:
+			return scheduler.Transfer
+		}
+	}
+	return scheduler.Repair
+}

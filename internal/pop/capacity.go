@@ -7,6 +7,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -83,8 +84,9 @@ func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
 	recipient := peer.Owner.(*memberLink).peer
 	w.scratch = feedback.Append(w.scratch[:0])
 	w.SendControl(recipient, wire.RecordLoadFeedback, w.scratch)
-	if feedback.Kind == wire.FeedbackOverflow || feedback.Kind == wire.FeedbackQueue || feedback.Kind == wire.FeedbackBurstRequest {
-		// These are sent once, and the reverse path is often overloaded too.
+	isSentOnce := feedback.Kind == wire.FeedbackOverflow || feedback.Kind == wire.FeedbackQueue || feedback.Kind == wire.FeedbackBurstRequest
+	if isSentOnce && w.AdmitControl(recipient, scheduler.Repair) {
+		// The reverse path is often overloaded too.
 		hop := mesh.Hop{Peer: recipient, Provider: recipient.Selection().SelectProvider(wire.AnyProvider, 1), IsExpedited: true}
 		w.SendRecord(hop, wire.RecordLoadFeedback, w.scratch)
 	}
@@ -92,8 +94,12 @@ func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
 
 // SendPadding implements capacity.Sender.
 func (w *worker) SendPadding(peer *capacity.Peer, provider wire.ProviderID, byteCount int) {
-	for ; byteCount > 0; byteCount -= maxPaddingSize {
-		clear(w.BeginRecord(mesh.Hop{Peer: peer.Owner.(*memberLink).peer, Provider: provider}, wire.RecordLoadTest, min(byteCount, maxPaddingSize)))
+	if w.node.mesh.Monitor.Scheduler.IsOverloaded(w.Now()) { // It could not pace a test.
+		return
+	}
+	recipient := peer.Owner.(*memberLink).peer
+	for ; byteCount > 0 && w.AdmitControl(recipient, scheduler.Periodic); byteCount -= maxPaddingSize {
+		clear(w.BeginRecord(mesh.Hop{Peer: recipient, Provider: provider}, wire.RecordLoadTest, min(byteCount, maxPaddingSize)))
 		w.EndRecord()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/feature"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -84,4 +85,19 @@ func (n *Node) findCopiedNodes(config *snapshot) (names []string) {
 		}
 	}
 	return names
+}
+
+// listHandshakeFailures returns only the first few, because a PoP that is cut off has a hundred alike.
+func (n *Node) listHandshakeFailures(config *snapshot) (failures []string) {
+	const maxCount = 3
+	for remote := range config.allLinks {
+		if len(failures) == maxCount || remote.peer.Selection().State() != health.Down {
+			continue
+		}
+		if own, err := config.findPoP(n.id), remote.peer.GetHandshakeError(); own != nil && err != nil {
+			failures = append(failures, "pop "+vasterlinev1.FormatNodeName(own.endpoint.GetName(), uint32(n.self.Index))+
+				" to pop "+vasterlinev1.FormatNodeName(remote.pop.name, uint32(remote.index))+": "+err.Error())
+		}
+	}
+	return failures
 }

@@ -115,7 +115,7 @@ func (n *Node) BuildReport() *controlv1.Report {
 	n.reportSites(now, report)
 	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, n.countPackets())
 	n.describeEdges(config, report)
-	report.CopiedNodes = n.getCopiedNodes()
+	report.CopiedNodes, report.HandshakeFailures = n.getCopiedNodes(), n.listHandshakeFailures(config)
 	report.StrandedSites = n.listStrandedSites(config)
 	return report
 }

@@ -17,11 +17,11 @@ const (
 	Detection
 	// Repair is for notices, and for probes that traffic waits for.
 	Repair
-	// Liveness is for handshakes, and for checks that have been refused for too long. If the buckets are
+	// Liveness is for handshakes, statuses, and checks that have been refused for too long. If the buckets are
 	// empty it takes the peer's LivenessRate.
 	Liveness
-	// Periodic is counted but never refused, because no fault raises its rate: it is for scheduled
-	// probes, and for the one acknowledgement of what a peer has sent.
+	// Periodic is counted but never refused, because it has bounds of its own: it is for scheduled
+	// probes, load tests, and for the one acknowledgement of what a peer has sent.
 	Periodic
 	// PriorityCount is the number of priorities.
 	PriorityCount

@@ -104,6 +104,7 @@ func (s *Scheduler) spendTokens(now time.Duration, account *Account, request Req
 	share, cost, rate, grant := request.getBurstShare(), request.getCost(), s.GetRate(now), float64(account.grant.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	account.granted.raiseRate(now, grant)
 	switch {
 	case request.Priority == Transfer && s.bucket.hasTokens(now, share):
 		s.bucket.spendTokens(now, cost, rate)
@@ -135,7 +136,18 @@ func (s *Scheduler) CountDatagrams(priority Priority) (admittedCount, refusedCou
 const BurstDuration = 6 * time.Second
 
 // tokenBucket is full at fullAt. One request may overdraw it.
-type tokenBucket struct{ fullAt time.Duration }
+type tokenBucket struct {
+	fullAt time.Duration
+	// rate is that of the last charge.
+	rate float64
+}
+
+// raiseRate lets a higher rate refill the spent tokens too, or a link that becomes active would wait for seconds.
+func (b *tokenBucket) raiseRate(now time.Duration, rate float64) {
+	if rate > b.rate && b.fullAt > now {
+		b.fullAt, b.rate = now+time.Duration(float64(b.fullAt-now)*b.rate/rate), rate
+	}
+}
 
 // hasTokens reports whether less than burstShare of the bucket is spent.
 func (b *tokenBucket) hasTokens(now time.Duration, burstShare float64) bool {
@@ -143,5 +155,6 @@ func (b *tokenBucket) hasTokens(now time.Duration, burstShare float64) bool {
 }
 
 func (b *tokenBucket) spendTokens(now time.Duration, count, rate float64) {
+	b.rate = rate
 	b.fullAt = max(b.fullAt, now) + time.Duration(count*float64(time.Second)/rate)
 }

@@ -450,9 +450,11 @@ type GetNetworkStatusResponse struct {
 	// Edges that keep an old assignment because they do not understand the latest, as "SITE/INDEX".
 	OutdatedEdges []string `protobuf:"bytes,41,rep,name=outdated_edges,json=outdatedEdges,proto3" json:"outdated_edges,omitempty"`
 	// Nodes whose identity two running hosts have, such as "site paris/0" and "pop iad/0". One of the two is refused.
-	CopiedNodes []string       `protobuf:"bytes,42,rep,name=copied_nodes,json=copiedNodes,proto3" json:"copied_nodes,omitempty"`
-	Health      *NetworkHealth `protobuf:"bytes,12,opt,name=health,proto3" json:"health,omitempty"`
-	SiteCounts  *SiteCounts    `protobuf:"bytes,13,opt,name=site_counts,json=siteCounts,proto3" json:"site_counts,omitempty"`
+	CopiedNodes []string `protobuf:"bytes,42,rep,name=copied_nodes,json=copiedNodes,proto3" json:"copied_nodes,omitempty"`
+	// Up to three for each PoP member, such as "pop iad/0 to pop lhr/0: CAUSE".
+	HandshakeFailures []string       `protobuf:"bytes,50,rep,name=handshake_failures,json=handshakeFailures,proto3" json:"handshake_failures,omitempty"`
+	Health            *NetworkHealth `protobuf:"bytes,12,opt,name=health,proto3" json:"health,omitempty"`
+	SiteCounts        *SiteCounts    `protobuf:"bytes,13,opt,name=site_counts,json=siteCounts,proto3" json:"site_counts,omitempty"`
 	// All paths while no PoP reports, and otherwise 0.
 	UnknownPathCount uint32 `protobuf:"varint,14,opt,name=unknown_path_count,json=unknownPathCount,proto3" json:"unknown_path_count,omitempty"`
 	// Of all providers. Absent if no path carries traffic.
@@ -585,6 +587,13 @@ func (x *GetNetworkStatusResponse) GetOutdatedEdges() []string {
 func (x *GetNetworkStatusResponse) GetCopiedNodes() []string {
 	if x != nil {
 		return x.CopiedNodes
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetHandshakeFailures() []string {
+	if x != nil {
+		return x.HandshakeFailures
 	}
 	return nil
 }
@@ -2599,7 +2608,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"#vasterline/v1/network_service.proto\x12\rvasterline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cvasterline/v1/incident.proto\x1a\x1fvasterline/v1/site_status.proto\"D\n" +
 	"\x17GetNetworkStatusRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x17\n" +
-	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\x9f\a\n" +
+	"\asite_id\x18\x02 \x01(\rR\x06siteId\"\xce\a\n" +
 	"\x18GetNetworkStatusResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
@@ -2617,7 +2626,8 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\vedge_counts\x18( \x03(\v27.vasterline.v1.GetNetworkStatusResponse.EdgeCountsEntryR\n" +
 	"edgeCounts\x12%\n" +
 	"\x0eoutdated_edges\x18) \x03(\tR\routdatedEdges\x12!\n" +
-	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x124\n" +
+	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x12-\n" +
+	"\x12handshake_failures\x182 \x03(\tR\x11handshakeFailures\x124\n" +
 	"\x06health\x18\f \x01(\v2\x1c.vasterline.v1.NetworkHealthR\x06health\x12:\n" +
 	"\vsite_counts\x18\r \x01(\v2\x19.vasterline.v1.SiteCountsR\n" +
 	"siteCounts\x12,\n" +

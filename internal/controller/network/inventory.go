@@ -21,13 +21,14 @@ func addInventory(response *vasterlinev1.GetNetworkStatusResponse, snapshot *pla
 				}
 			}
 			response.OutdatedEdges, response.CopiedNodes = append(response.OutdatedEdges, report.OutdatedEdges...), append(response.CopiedNodes, report.CopiedNodes...)
+			response.HandshakeFailures = append(response.HandshakeFailures, report.HandshakeFailures...)
 		}
 	}
 	response.EdgeCounts = map[string]uint32{}
 	for _, version := range versions {
 		response.EdgeCounts[version]++
 	}
-	for _, names := range []*[]string{&response.OutdatedEdges, &response.CopiedNodes} {
+	for _, names := range []*[]string{&response.OutdatedEdges, &response.CopiedNodes, &response.HandshakeFailures} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}

@@ -1,14 +1,17 @@
 package virtual
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
@@ -128,4 +131,44 @@ func TestBackboneRecoversFromCPUStarvation(t *testing.T) {
 		assert.Less(b.t, float64(lostCount)/float64(len(calls)*int(duration/voice.interval)), 0.001)
 		b.assertMaxGap(outcomes, recoveryLimit)
 	})
+}
+
+// Without customer traffic, every datagram must have passed a scheduler. Only relayed ones cross several links.
+func TestControlTrafficIsBoundedUnderFaults(t *testing.T) {
+	const popCount, siteCount, duration = 4, 12, 20 * time.Second
+	const maxRate = scheduler.BaseRate + 300 // for the peers of one PoP
+	for _, keys := range []string{"loss_percent: 2", "loss_percent: 30, loss_burst: 4", "jitter_ms: 900", "mtu: 1280, loss_percent: 1"} {
+		t.Run(keys, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 2, popCount: popCount, siteCount: siteCount}, func(b *backbone) {
+				b.network.applyFault("{action: set_paths, " + keys + "}")
+				for index, process := range b.pops {
+					b.network.applyFault(fmt.Sprintf("{action: set_access, pop: %s, %s}", process.object.GetName(), keys), b.listSitesAt(index)...)
+				}
+				var collectors []prometheus.Collector
+				for _, process := range b.pops {
+					collectors = append(collectors, process.node)
+				}
+				for _, process := range b.sites {
+					collectors = append(collectors, process.node)
+				}
+				time.Sleep(duration)
+				sentCount, admittedCount := b.network.countDatagrams(), 0
+				for _, collector := range collectors {
+					limitedCount := 0.0
+					for priority, count := range b.sumCounters("vasterline_control_datagrams_total", collector) {
+						switch admittedCount += count; priority {
+						case scheduler.Periodic.String():
+						case scheduler.Measurement.String():
+							limitedCount += scheduler.MeasurementCost * float64(count)
+						default:
+							limitedCount += float64(count)
+						}
+					}
+					assert.Less(b.t, limitedCount, maxRate*(convergenceTime+duration+scheduler.BurstDuration).Seconds())
+				}
+				assert.Less(b.t, float64(sentCount), 1.02*float64(admittedCount), "datagrams on the network")
+			})
+		})
+	}
 }

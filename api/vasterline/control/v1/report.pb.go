@@ -111,6 +111,8 @@ type Report struct {
 	OutdatedEdges []string `protobuf:"bytes,41,rep,name=outdated_edges,json=outdatedEdges,proto3" json:"outdated_edges,omitempty"`
 	// Peers whose key a second host uses, as "KIND NAME/INDEX".
 	CopiedNodes []string `protobuf:"bytes,42,rep,name=copied_nodes,json=copiedNodes,proto3" json:"copied_nodes,omitempty"`
+	// The first three failed handshakes with other PoPs, as "pop NAME/INDEX to pop NAME/INDEX: CAUSE".
+	HandshakeFailures []string `protobuf:"bytes,50,rep,name=handshake_failures,json=handshakeFailures,proto3" json:"handshake_failures,omitempty"`
 	// The sites whose state has changed, and each other site every 5 s. Routes do not depend on them.
 	Sites         []*SiteReport `protobuf:"bytes,25,rep,name=sites,proto3" json:"sites,omitempty"`
 	LossyPaths    []*LossyPath  `protobuf:"bytes,26,rep,name=lossy_paths,json=lossyPaths,proto3" json:"lossy_paths,omitempty"`
@@ -284,6 +286,13 @@ func (x *Report) GetOutdatedEdges() []string {
 func (x *Report) GetCopiedNodes() []string {
 	if x != nil {
 		return x.CopiedNodes
+	}
+	return nil
+}
+
+func (x *Report) GetHandshakeFailures() []string {
+	if x != nil {
+		return x.HandshakeFailures
 	}
 	return nil
 }
@@ -1093,7 +1102,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x8e\b\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xbd\b\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -1119,7 +1128,8 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\vedge_groups\x18( \x03(\v2 .vasterline.control.v1.EdgeGroupR\n" +
 	"edgeGroups\x12%\n" +
 	"\x0eoutdated_edges\x18) \x03(\tR\routdatedEdges\x12!\n" +
-	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x127\n" +
+	"\fcopied_nodes\x18* \x03(\tR\vcopiedNodes\x12-\n" +
+	"\x12handshake_failures\x182 \x03(\tR\x11handshakeFailures\x127\n" +
 	"\x05sites\x18\x19 \x03(\v2!.vasterline.control.v1.SiteReportR\x05sites\x12A\n" +
 	"\vlossy_paths\x18\x1a \x03(\v2 .vasterline.control.v1.LossyPathR\n" +
 	"lossyPaths\"\xbd\x01\n" +
