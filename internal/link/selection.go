@@ -152,7 +152,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 		case health.Recovering:
 			held.Add(current.provider)
 		}
-		if current.size.mayBeMTULimited() {
+		if l.needsSmallDatagrams(now, current) {
 			mtuLimited.Add(current.provider)
 		}
 		if current.isProbeOverdue() && current.isAlive() {

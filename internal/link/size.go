@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/scheduler"
@@ -30,6 +31,8 @@ const (
 // sizeDetector finds an MTU-limited path: one that delivers small datagrams and drops full-size ones.
 type sizeDetector struct {
 	nextProbeAt, lastProbeAt time.Duration
+	// passedAt is when a probe was last known to have arrived.
+	passedAt time.Duration
 	// isAwaiting means that the last probe is not evaluated yet, and mayCauseGap that it is not known
 	// to have arrived and no counter gap has been attributed to it.
 	isAwaiting, mayCauseGap bool
@@ -60,7 +63,7 @@ func (d *sizeDetector) handleAck(now, sentAt time.Duration, fullSizeAge uint8) b
 	const margin = Tick / 4
 	switch {
 	case fullSizeAge < maxFullSizeAge && sentAt-time.Duration(fullSizeAge)*fullSizeAgeUnit >= d.lastProbeAt-margin:
-		d.isUrgent = d.isUrgent && !d.isAwaiting
+		d.passedAt, d.isUrgent = now, d.isUrgent && !d.isAwaiting
 		d.isAwaiting, d.mayCauseGap, d.needsFollowUp, d.missCount = false, false, false, 0
 	case d.isAwaiting && !d.needsFollowUp && sentAt > d.lastProbeAt+margin:
 		d.isAwaiting = false
@@ -114,6 +117,13 @@ func (l *Link) admitSizeProbe(now time.Duration, state *sizeDetector) bool {
 		return l.admitProbes(now, scheduler.Detection, 2)
 	}
 	return l.admitProbes(now, scheduler.Measurement, 2)
+}
+
+// needsSmallDatagrams is also true for an untested sibling of a path that may be MTU-limited. Traffic
+// that leaves that path would otherwise be lost on each of the others in turn.
+func (l *Link) needsSmallDatagrams(now time.Duration, p *path) bool {
+	return p.size.mayBeMTULimited() ||
+		now-p.size.passedAt > relatedProbeInterval && slices.ContainsFunc(l.paths, func(sibling *path) bool { return sibling.size.mayBeMTULimited() })
 }
 
 // requestSizeProbes follows large traffic or a loss.
