@@ -52,7 +52,7 @@ in one of the next five runs with PoP kills, at 4% steal. Edges without calls ne
 The probes that a verdict needs are now exempt: one per path once the peer has been silent for 750 ms, and the rounds of a check that is as old.
 `TestPeerThatDiesDuringAnOverloadIsDownWithinASecond` fails without that.
 
-## What remains
+## What remained
 
 **The collapse is smaller, not gone.** With the exemption, one run on the idle machine did not recover in 25 s, nor did one beside a compiler. The host was slower by then, and the lab
 had 5 spare cores instead of 10, so the runs do not show what the exemption costs. One of two runs at 17% steal had also collapsed without it.
@@ -64,3 +64,76 @@ had 5 spare cores instead of 10, so the runs do not show what the exemption cost
 | Notices and route probes | not among the largest | 59 |
 
 Notices have no ceiling, and are the next candidate. While the loops run, edges also check at full rate, because no acknowledgement tells them of the overload.
+
+## Second design: one scheduler
+
+Four budgets with exemptions became one token bucket per node with priorities, and a rate grant per peer ([docs/scheduler.md](../docs/scheduler.md)).
+
+| Question | Chosen | Rejected without a trial |
+| --- | --- | --- |
+| Bound on what a node receives | Grants that sum to a constant, weighted by whether a link is active | One advertised rate under feedback, as in RCP: a stalled PoP cannot lower it. Tokens earned per customer packet: idle paths need hundreds of probes to recover from loss. |
+| A real failure when the buckets are empty | A check that has waited 400 ms rises to a guaranteed rate | A guaranteed rate for every check: false alarms drain it just before the real one. |
+| The sign of overload | The share of time that a node is late | The peak delay: one stall would slow detection for seconds. |
+
+### The ceiling alone did not end the collapse
+
+Busy loops ran from 6 to 12 s on all 32 cores, beside 120 PoPs, 9,000 sites, 110,000 packets a second and a configuration load. One run each; the rows
+are cumulative, and other work changed the code between them. The host's speed varied, which the idle cores before the loops show. Loss is by
+the time at which a packet would have arrived.
+
+| Build | Idle cores; steal | Voice loss before | From 15 to 28 s |
+| --- | --- | --- | --- |
+| 0.1.0 | 1; 3 to 6 | 21% | All |
+| The scheduler | 6.5; 0 | 0 | 17%, and none from 24 s |
+| Probes that wake nobody | 3; 0.2 | 0.3% | 47% |
+| Longer timeouts under overload, fewer polls, no memory in the sockets' CoDel | 4; 0.3 | 0 | 41% |
+| The same build | 8; 0 | 0 | 9.3% |
+| Shedding after 400 ms of queueing, later acknowledgements, a route poll that stops when refused | 7; 0.1 | 0 | **0.052%**, and none from 16 s |
+| Polls every 100 ms under overload; emulator threads pinned | 3; 1 to 4 | 9% | 5.1% |
+| Shedding at 150 ms, and 500 ms for calls; not pinned | 2.5; 2 to 3 | 64% | 32% |
+| No load tests under overload; 100,000 packets a second and no configuration load | 6; 0.3 | 0 | **0.052%**, and none from 16 s |
+
+With the scheduler, control traffic after the loops was already no higher than before them, and yet 90% of voice was lost. I guessed at
+polls (15% of all CPU time, against 5.6% at rest), at the choice of detours (4 to 5%) and at CoDel. All three were real, and none was the cause.
+
+Run-queue times and the kernel's UDP counters showed it. During the loops the emulator got 2.5 of the 5.8 cores that it needs, and its sockets
+filled with seconds of traffic. Afterwards the machine sent 1.25 million datagrams a second instead of 0.78, as PoPs forwarded that backlog from
+hop to hop. A PoP dropped only what had waited in its own sockets. Each datagram has a send time, so an overloaded PoP now drops what has queued
+anywhere since the last hop. The price is loss during the starvation itself: about 80% instead of 15 to 25%, of packets that were seconds late.
+
+At first one stall of 950 ms counted as an overload, and shedding then lost packets that a test requires. A stall now counts for at most 400 ms.
+
+### 22 cores: not met
+
+On this host the lab needs about 24 cores. 0.1.0 did not converge on 22 within 3 minutes. The new builds do, but lose 58 to 88% of voice before the
+loops start, so the runs say nothing about recovery. The emulator waits for a core as long as it runs, despite its higher priority.
+
+| Emulator | Its socket drops | Voice loss from 15 s |
+| --- | --- | --- |
+| 8 threads, as the lab chooses | 13%, 18% | Nearly all |
+| The same, pinned to disjoint cores | 9% | Nearly all |
+| 14 threads | 0.6%, 3.3% | 29%, 57% |
+
+Neither change was kept. PoPs cannot shed what edges put into a saturated emulator. The lower limit for other classes was meant to let calls
+through here, and showed no gain; its effect elsewhere was not measured alone.
+
+### In virtual time
+
+All PoPs share one CPU that charges each datagram, and has 15% to spare. It runs 20 times slower for 6 s. Voice loss from 3 s later, two seeds:
+
+| PoPs, sites, calls | 0.1.0 | The scheduler | With timeouts, shedding and coarse polls |
+| --- | --- | --- | --- |
+| 6, 300, 2 (`TestBackboneRecoversFromCPUStarvation`) | 8.8%, 10% | | 0, under 0.1% |
+| 10, 600, 3 | 17%, 29% | 1.2%, 4.5% | Under 0.1% |
+| 12, 200, 12 | Under 0.1% | Under 0.1% | |
+
+It takes many idle edges per PoP: with many calls, 0.1.0 frees enough by ending its fill probes.
+
+### Mistakes in the scheduler
+
+- Refused loss tests retried on a common tick, so one link always lost, and its site stayed on the standby PoP. Jitter took a test from 1 failure in 10 to none in 30.
+- Tests could use 60% of the bucket, and that debt blocked retests for 3 s. They now get 10% at 0.4 of the cost. Of four scenarios with a brief
+  loss on a provider, three broke the stretch promise before, and **one still does**.
+- A bucket counted time, not tokens, so a debt from an idle edge's grant of 4 a second outlasted a rise to 256.
+- That grant also spaced heartbeats 250 ms apart, which the PoP did not take for activity. It can still throttle an edge for its first 0.6 s of traffic.
+- Comparing admitted datagrams with those on the network found 90% more under heavy jitter: load tests, which a falling delay starts, and their feedback.
