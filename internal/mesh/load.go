@@ -69,3 +69,9 @@ func (w *Worker) recordMessages(messages []udpio.Message) {
 	m.slack.Store((3*m.slack.Load() + int64(slack)) / 4)
 	m.intervalStart, m.messageCount, m.delay, m.idleTime, m.offerCount = w.now, 0, 0, 0, offersPerInterval
 }
+
+// maySleep is false for a worker that needs most of a core. The kernel sometimes wakes a thread on the CPU of
+// another worker and leaves it there for 100 ms, which only workers with little load absorb.
+func (m *workerLoad) maySleep() bool {
+	return max(time.Duration(m.slack.Load()), m.idleTime) > loadInterval/3
+}

@@ -61,7 +61,7 @@ func (s *socketSource) receiveMessages(mayWait bool) ([]udpio.Message, error) {
 	switch {
 	case !mayWait || timeout <= 0 || len(w.duePeers) > 0:
 	case s.pacer != nil && w.load.isBusy.Load():
-		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval)
+		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval, w.load.maySleep())
 	default:
 		w.handoff.isWaiting.Store(true)
 		defer w.handoff.isWaiting.Store(false)

@@ -11,7 +11,7 @@ import (
 // would make it 10 ms.
 const yieldInterval = time.Millisecond
 
-func (c *socketConn) PauseBetweenReads(interval time.Duration) time.Duration {
+func (c *socketConn) PauseBetweenReads(interval time.Duration, maySleep bool) time.Duration {
 	if c.lastWakeTime.Sub(c.lastYieldTime) >= yieldInterval {
 		c.lastYieldTime = c.lastWakeTime
 		runtime.Gosched()
@@ -23,8 +23,10 @@ func (c *socketConn) PauseBetweenReads(interval time.Duration) time.Duration {
 		return 0
 	case wakeInterval > interval:
 		c.poller.Sleep(delay)
-	default:
+	case maySleep:
 		mmsg.SleepThread(delay)
+	default:
+		mmsg.YieldThread(delay)
 	}
 	return delay
 }

@@ -58,9 +58,10 @@ type BufferSelector interface {
 
 // Pacer is a Conn for a worker that is too busy to be woken for each message.
 type Pacer interface {
-	// PauseBetweenReads sleeps until interval after the last Receive, unless that has left messages
+	// PauseBetweenReads waits until interval after the last Receive, unless that has left messages
 	// behind, and returns for how long. Neither messages nor Wake need end it.
-	PauseBetweenReads(interval time.Duration) time.Duration
+	// Without maySleep, the thread stays runnable.
+	PauseBetweenReads(interval time.Duration, maySleep bool) time.Duration
 }
 
 // Rebinder is a Conn with one socket per address, which it can replace. Any goroutine may call it.

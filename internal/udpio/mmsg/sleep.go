@@ -13,3 +13,10 @@ func SleepThread(duration time.Duration) {
 	timeout := unix.NsecToTimespec(int64(duration))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0) // A signal may end it early.
 }
+
+// YieldThread spins for duration, and lets any other thread of its CPU run meanwhile.
+func YieldThread(duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration; {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+}
