@@ -55,5 +55,11 @@ At 120 PoPs and 9,000 sites, the leader's cores before and after were 0.853 and 
 difference, and there was no time on the large machine for a third pair. PoPs send a site's details when its state changes and otherwise every 5 s,
 instead of in each report.
 
+With the synthetic reports of `BenchmarkDashboard`, which list 9,000 connected sites but no details, three alternating pairs gave 0.436 and 0.411,
+0.432 and 0.498, and 0.505 and 0.478 cores: 1% more on average.
+
+Once the site filter was in the URL, each keystroke refreshed every panel, and a viewer who types twice a second cost 0.13 cores instead of 0.047.
+Refreshing only the panel whose keys changed made that 0.070. The search now runs on the leader, which the CLI needs too.
+
 Queries first seemed to take 0.9 s whatever their size. That was a distant follower's read barrier and proxy hop: at the leader they take 0.25 s.
 All 9,000 statuses took 1.2–2.1 s through that follower, so `site status` lists the worst 100 by default.

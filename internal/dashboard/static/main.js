@@ -10,7 +10,7 @@ import { setMatrix } from "./matrix.js";
 import { renderMembers } from "./members.js";
 import { setReplicas, startPolling } from "./poll.js";
 import { refreshRoutes } from "./routes.js";
-import { renderTabs, updateSelection } from "./selection.js";
+import { renderTabs, updateSelection, watchKeys } from "./selection.js";
 import { openSession } from "./session.js";
 import { refreshSites } from "./sites.js";
 import { renderHealth, renderReplicas, renderRollout, renderSummary } from "./status.js";
@@ -60,10 +60,10 @@ function restrictToOperator(refresh) {
 
 if (openSession()) {
   const wakers = [
-    startPolling(1000, restrictToOperator(refreshStatus)),
-    startPolling(2000, restrictToOperator(refreshPaths)),
-    startPolling(2000, refreshSites),
-    startPolling(2000, refreshIncidents),
+    watchKeys(["ingress", "egress", "class"], startPolling(1000, restrictToOperator(refreshStatus))),
+    watchKeys(["provider", "measure"], startPolling(2000, restrictToOperator(refreshPaths))),
+    watchKeys(["site", "filter"], startPolling(2000, refreshSites)),
+    watchKeys(["sites", "tenant", "pop", "since", "until"], startPolling(2000, refreshIncidents)),
   ];
   const wakePanels = () => {
     for (const wake of wakers) wake();
@@ -79,6 +79,5 @@ if (openSession()) {
   startPolling(2000, () => followConfig(handleConfigChange).catch(console.debug));
   startPolling(1000, restrictToOperator(refreshEvents));
   startPolling(2000, restrictToOperator(refreshReplicas));
-  addEventListener("hashchange", wakePanels);
   handleButtons("#providers", (provider) => updateSelection({ provider }));
 }

@@ -24,6 +24,16 @@ export function updateSelection(changes) {
   dispatchEvent(new Event("hashchange"));
 }
 
+/** Calls onChange when one of keys changes, and returns it. @param {Key[]} keys @param {() => void} onChange */
+export function watchKeys(keys, onChange) {
+  let previous = keys.map(getSelected);
+  addEventListener("hashchange", () => {
+    if (keys.some((key, index) => getSelected(key) !== previous[index])) onChange();
+    previous = keys.map(getSelected);
+  });
+  return onChange;
+}
+
 /** Keeps an input and a key equal. The URL has times in UTC, and the input in local time. @param {string} selector @param {Key} key */
 export function bindInput(selector, key) {
   const input = /** @type {HTMLInputElement} */ (getElement(selector));
