@@ -57,12 +57,45 @@ func TestCorrectRecordHasNoViolation(t *testing.T) {
 	assert.Empty(t, checkRecord(buildCorrectRecord(), io.Discard))
 }
 
+// addBackupSite moves the packets of seconds 7 to 9 to the backup site.
+func addBackupSite(r *record) {
+	r.Plan.Flows[0].Backup, r.Plan.Events[0].FailedSite = "c", "b"
+	r.Arrivals[1] = arrival{Site: "b", Sequence: 90, Count: 110, First: 9 * time.Second, Last: 20 * time.Second}
+	r.Arrivals = append(r.Arrivals, arrival{Site: "c", Sequence: 70, Count: 20, First: 7 * time.Second, Last: 9 * time.Second})
+}
+
+// addDenyRule stops the flow until 3 s after the rule's removal.
+func addDenyRule(r *record) {
+	r.Plan.Events[0].DeniedSite, r.Arrivals[1].First = "b", 11*time.Second
+}
+
+func TestBackupSiteAndDenyRuleAreNoViolation(t *testing.T) {
+	for _, modify := range []func(*record){addBackupSite, addDenyRule} {
+		r := buildCorrectRecord()
+		modify(r)
+		assert.Empty(t, checkRecord(r, io.Discard))
+	}
+}
+
 func TestEachModifiedRecordHasItsViolation(t *testing.T) {
 	for _, test := range []struct {
 		name, expected string
 		modify         func(*record)
 	}{
 		{"other site", "misdelivered", func(r *record) { r.Arrivals = append(r.Arrivals, arrival{Site: "c", Sequence: 50, Count: 1}) }},
+		{"backup of a working site", "misdelivered", func(r *record) {
+			r.Plan.Flows[0].Backup = "c"
+			r.Arrivals = append(r.Arrivals, arrival{Site: "c", Sequence: 50, Count: 1, First: 5 * time.Second, Last: 5 * time.Second})
+		}},
+		{"backup long after the repair", "misdelivered", func(r *record) {
+			addBackupSite(r)
+			r.Arrivals = append(r.Arrivals, arrival{Site: "c", Sequence: 50, Count: 1, First: 14 * time.Second, Last: 14 * time.Second})
+		}},
+		{"late deny rule", "misdelivered", func(r *record) {
+			addDenyRule(r)
+			r.Arrivals = append(r.Arrivals, arrival{Site: "b", Sequence: 61, Count: 1, First: 6100 * time.Millisecond, Last: 6100 * time.Millisecond})
+		}},
+		{"late end of a deny rule", "slow_recovery", func(r *record) { addDenyRule(r); r.Arrivals[1].First += time.Millisecond }},
 		{"changed payload", "corrupted", func(r *record) { r.Arrivals = append(r.Arrivals, arrival{Flow: corruptFlow}) }},
 		{"unsent packet", "corrupted", func(r *record) { r.Arrivals[1].Count++ }},
 		{"second copy", "duplicated", func(r *record) { r.Arrivals[1].Sequence = 39 }},

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
+
+// maxSpreadDelay is the promised time until a change is in force.
+const maxSpreadDelay = 2 * time.Second
 
 type eventClass struct {
 	eventIndex int
@@ -22,7 +26,7 @@ func (c *checker) checkDelivery() {
 		switch {
 		case a.Flow == corruptFlow:
 			c.addViolation("corrupted", "%+v", a)
-		case a.Site != flows[a.Flow].Destination:
+		case !c.isAllowed(a):
 			c.addViolation("misdelivered", "%+v of %+v", a, flows[a.Flow])
 		default:
 			arrivals[a.Flow] = append(arrivals[a.Flow], a)
@@ -33,6 +37,7 @@ func (c *checker) checkDelivery() {
 	}
 	statistics, sentCount := deliveryStatistics{map[eventClass][]time.Duration{}, map[eventClass]int{}}, 0
 	for _, s := range c.Senders {
+		slices.SortStableFunc(arrivals[s.Flow], func(a, b arrival) int { return cmp.Compare(a.First, b.First) })
 		c.checkSequences(s, arrivals[s.Flow], statistics)
 		c.checkGaps(s, arrivals[s.Flow], statistics)
 		sentCount += s.Count
@@ -49,6 +54,19 @@ func (c *checker) checkDelivery() {
 			}
 		}
 	}
+}
+
+func (c *checker) isAllowed(a arrival) bool {
+	f := c.Plan.Flows[a.Flow]
+	isOwner := a.Site == f.Destination
+	for _, e := range c.events {
+		if e.DeniedSite == a.Site && (a.Last-maxSpreadDelay).Seconds() > e.At && a.First.Seconds() < e.Until {
+			return false
+		}
+		// Injecting a fault on several hosts takes up to a second.
+		isOwner = isOwner || a.Site == f.Backup && e.FailedSite == f.Destination && e.covers(a.First, -time.Second, settleTime) && e.covers(a.Last, -time.Second, settleTime)
+	}
+	return isOwner
 }
 
 func (c *checker) checkSequences(s sender, arrivals []arrival, statistics deliveryStatistics) {
@@ -86,8 +104,11 @@ func (c *checker) checkGaps(s sender, arrivals []arrival, statistics deliverySta
 	var previous time.Duration
 	for _, a := range append(arrivals, arrival{First: time.Duration(s.Count) * f.getInterval()}) {
 		gap := a.First - previous - f.getInterval()
+		isDenied := slices.ContainsFunc(c.events, func(e event) bool {
+			return e.DeniedSite == f.Destination && e.covers(previous, -f.getInterval(), 0) && e.covers(a.First, 0, maxGap)
+		})
 		// TCP's retransmission backoff extends a gap beyond the outage.
-		if gap > maxGap && f.Class != "tcp" {
+		if gap > maxGap && f.Class != "tcp" && !isDenied {
 			c.addViolation("slow_recovery", "%+v delivered nothing from %v to %v", f, previous, a.First)
 		}
 		if key := (eventClass{c.findEvent(min(a.First, previous+time.Second)), f.Class}); gap > longestGaps[key] && previous > 0 {

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs one host's part of the check on separate machines. See docs/guarantees.md.
 # Usage: host.sh ADDRESS STATE_DIRECTORY OUTPUT_DIRECTORY FUNCTION [ARGUMENT...]
-# The script's directory must also hold vasterline, blackbox, topology.json and admin.yaml.
+# The script's directory must also hold vasterline, blackbox, topology.json and admin.yaml, and keepalived.conf for two edges.
 set -euo pipefail
 shopt -s nullglob
 address=$1 state=$2 output=$3
@@ -10,14 +10,15 @@ bundle=$(dirname "$(realpath "$0")")
 export PATH=$bundle:$PATH VASTERLINE_PROFILE=$state/admin.yaml
 mkdir -p "$state" "$output"
 
-# list_nodes FILTER prints the role, name and site address of this host's matching nodes.
+# list_nodes FILTER prints the role, name and join flags of this host's matching nodes.
 list_nodes() {
-	jq -r --arg host "$address" ".nodes[] | select(.host == \$host and $1) | [.role, .name, .address] | @tsv" "$bundle/topology.json"
+	jq -r --arg host "$address" ".nodes[] | select(.host == \$host and $1) | [.role, .name] + .flags | @tsv" "$bundle/topology.json"
 }
 
 # create_node ROLE NAME init|join ARGUMENT...
+# A host has at most one member of a PoP or edge of a site, so the directory omits the index.
 create_node() {
-	local directory=$state/$1-$2
+	local directory=$state/$1-${2%/*}
 	vasterline "$1" "${@:3}" --config "$directory/config.yaml" --data-directory "$directory/data" --credentials-directory "$directory/credentials" >/dev/null
 }
 
@@ -42,19 +43,18 @@ apply_backbone() {
 	jq .backbone "$bundle/topology.json" | vasterline apply -f -
 }
 
+# join_node ROLE NAME FLAG...
+# An edge without the namespace of network.sh gets one for its TUN device alone.
 join_node() {
-	if [[ $1 == pop ]]; then
-		create_node pop "$2" join "$(create_token pop "$2")" --metrics-listen "127.0.0.1:$((9000 + ${2#p}))"
-		return
-	fi
-	create_node edge "$2" join "$(create_token site "$2")" --tun-address "$3/32"
+	create_node "$1" "$2" join "$(create_token "${1/edge/site}" "$2")" "${@:3}"
+	[[ $1 == edge && ! -e /run/netns/blackbox-edge ]] || return 0
 	[[ -e /run/netns/blackbox-$2 ]] || ip netns add "blackbox-$2"
 	sed -i -E "s|^( +)addresses:|\1network_namespace: /run/netns/blackbox-$2\n&|" "$state/edge-$2/config.yaml"
 }
 
 join_nodes() {
 	cp "$bundle/admin.yaml" "$state"
-	list_nodes true | sed 's/\t$//' | xargs -P 32 -L 1 "$0" "$address" "$state" "$output" join_node
+	list_nodes '.role != "lan"' | xargs -P 32 -L 1 "$0" "$address" "$state" "$output" join_node
 	start_nodes
 }
 
@@ -77,9 +77,17 @@ start_nodes() {
 			exec 9>>"$directory/pid"
 			flock --nonblock 9 || exit 0
 			echo "$BASHPID" >"$directory/pid"
-			GOMAXPROCS=${thread_counts[${name%%-*}]} exec vasterline "${name%%-*}" run --config "$directory/config.yaml"
+			namespace=/run/netns/blackbox-${name%%-*}
+			[[ -e $namespace ]] || namespace=/proc/self/ns/net
+			GOMAXPROCS=${thread_counts[${name%%-*}]} exec nsenter "--net=$namespace" vasterline "${name%%-*}" run --config "$directory/config.yaml"
 		) >>"$directory/log" 2>&1 &
 	done
+}
+
+start_keepalived() {
+	sed "s|/usr/bin/vasterline edge status|$bundle/vasterline edge status --config $(echo "$state"/edge-*)/config.yaml|" "$bundle/keepalived.conf" >"$state/keepalived.conf"
+	nsenter --net=/run/netns/blackbox-edge keepalived --dont-fork --no-syslog --log-console --vrrp --use-file "$state/keepalived.conf" \
+		--pid "$state/keepalived.pid" --vrrp_pid "$state/vrrp.pid" >>"$output/keepalived.log" 2>&1 &
 }
 
 # signal_nodes SIGNAL [PATTERN]
@@ -89,7 +97,14 @@ is_leader() { [[ $(vasterline replica list --endpoint "$address:7443" --timeout 
 
 is_drained() { [[ $(vasterline get pop "$1" --output yaml) == *"drained: true"* ]]; }
 
-# restart_pop NAME [PREVIOUS] is one step of a rolling restart. It begins when the step of the PoP PREVIOUS ends.
+# restart_node ROLE NAME
+restart_node() {
+	signal_nodes TERM "$1-${2%/*}"
+	flock "$state/$1-${2%/*}/pid" true
+	start_nodes
+}
+
+# restart_pop NAME[/INDEX] [PREVIOUS] is one step of a rolling restart. It begins when the step of the PoP PREVIOUS ends.
 restart_pop() {
 	if [[ -n ${2:-} ]]; then
 		until is_drained "$2"; do sleep 0.5; done
@@ -97,9 +112,7 @@ restart_pop() {
 		vasterline pop undrain "$2"
 	fi
 	vasterline pop drain "$1"
-	signal_nodes TERM "pop-$1"
-	flock "$state/pop-$1/pid" true
-	start_nodes
+	restart_node pop "$1"
 	vasterline pop undrain "$1"
 }
 
@@ -146,15 +159,16 @@ measure_steal() {
 }
 
 print_pop_metrics() {
-	local name
-	while read -r _ name _; do
-		curl --silent --max-time 2 "http://127.0.0.1:$((9000 + ${name#p}))/metrics" | sed -n "s/^vasterline_/$name /p"
+	local name metrics_address
+	while read -r _ name _ metrics_address; do
+		curl --silent --max-time 2 "http://$metrics_address/metrics" | sed -n "s,^vasterline_,$name ,p"
 	done < <(list_nodes '.role == "pop"')
 }
 
 remove_nodes() {
 	local namespace
 	signal_nodes KILL
+	[[ ! -e $state/keepalived.pid ]] || kill "$(<"$state/keepalived.pid")"
 	for namespace in /run/netns/blackbox-*; do ip netns delete "${namespace##*/}"; done
 	rm -r "$state"
 }

@@ -30,10 +30,11 @@ type plan struct {
 }
 
 // flow is identified by its index in the plan. Class is a default traffic class, or "tcp".
+// Backup is the backup site of Address, if it has one.
 type flow struct {
-	Source, Destination, Class string
-	Address                    netip.Addr
-	Rate, Bytes                int
+	Source, Destination, Backup, Class string
+	Address                            netip.Addr
+	Rate, Bytes                        int
 }
 
 func (f flow) getInterval() time.Duration { return time.Second / time.Duration(f.Rate) }
@@ -44,6 +45,15 @@ type event struct {
 	At, Until  float64
 	NoMajority bool
 	NoLoss     bool
+	// FailedSite is unreachable, so its backup site may get its packets.
+	FailedSite string
+	// DeniedSite is the destination of a deny rule. At and Until are when its addition and removal were requested.
+	DeniedSite string
+}
+
+// covers reports whether t is between startDelay after At and endDelay after Until.
+func (e event) covers(t, startDelay, endDelay time.Duration) bool {
+	return (t-startDelay).Seconds() >= e.At && (t-endDelay).Seconds() <= e.Until
 }
 
 type sender struct{ Flow, Count int }

@@ -12,7 +12,7 @@ def build_flow($source; $draw; $class; $rate; $bytes):
   {Source: "s\($source)", Destination: "s\($source - $own + $peer)", Address: ($peer | get_address), Class: $class, Rate: $rate, Bytes: $bytes};
 
 [range($pop_count) | . as $pop | $regions[. % $region_count].pops as $hosts | (. / $region_count | floor) as $rank |
-  {role: "pop", name: "p\($pop)", host: $hosts[$rank % ($hosts | length)]} | .host as $host |
+  {role: "pop", name: "p\($pop)", host: $hosts[$rank % ($hosts | length)], flags: ["--metrics-listen", "127.0.0.1:\(9000 + $pop)"]} | .host as $host |
   .object = {name, ports: [range(4) | {provider: "abcd"[.:. + 1], capacity_mbps: 1000, path_capacity_mbps: 100,
     address: "\($host):\(7000 + 100 * . + $rank)"}]}] as $pops |
 
@@ -21,7 +21,7 @@ def build_flow($source; $draw; $class; $rate; $bytes):
   (if $is_checked then [. % $pop_count, (. / $pop_count | floor), . % $pop_count]
    else [draw_skewed, 2 + (. / 30 | floor), . % 30] end) as [$pop, $tenant, $subnet] |
   $regions[$pop % $region_count].edges as $hosts |
-  {role: "edge", name: "s\($site)", host: $hosts[($site / $region_count | floor) % ($hosts | length)], address: ($subnet | get_address), $is_checked} |
+  {role: "edge", name: "s\($site)", host: $hosts[($site / $region_count | floor) % ($hosts | length)], flags: ["--tun-address", "\($subnet | get_address)/32"], $is_checked} |
   .object = {name, tenant: "t\($tenant)", prefixes: ["10.200.\($subnet).0/24", "fd00:\(range(5)):\($subnet)::/48"],
     pops: ["p\($pop)", "p\(($pop + $region_count) % $pop_count)"]}] as $sites |
 
