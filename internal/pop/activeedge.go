@@ -2,16 +2,19 @@ package pop
 
 import (
 	"cmp"
+	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
 // edgeReport is the last status of the run of an edge that has bootID.
 type edgeReport struct {
 	wire.EdgeStatus
-	bootID uint32
+	bootID     uint32
+	receivedAt time.Duration
 }
 
 // getRole returns wire.EdgeAbsent unless the edge has reported and is reachable. e may be nil.
@@ -50,7 +53,7 @@ func (w *worker) handleEdgeStatus(site *attachedSite, sender *mesh.Peer, value [
 	case edge == nil || keys == nil:
 		return drop.UnknownSession
 	}
-	edge.report.Store(&edgeReport{status, keys.Remote.BootID})
+	edge.report.Store(&edgeReport{status, keys.Remote.BootID, w.Now()})
 	edge.CheckUplinks(^status.WorkingUplinks)
 	if other := site.edges.byIndex[1-edge.index].Load(); w.node.selectActiveEdge(site, status.Claim) && other != nil {
 		w.sendPeerStatus(site, other.GetBestPeer())
@@ -93,13 +96,24 @@ func (s *siteEdges) buildView(recipient *mesh.Peer) wire.EdgeView {
 	return view
 }
 
+// mayBeInQuarantine reports whether the active edge may have just started or taken over. It then
+// delivers a divergent packet only if it gets both copies.
+func (s *siteEdges) mayBeInQuarantine(now time.Duration) bool {
+	edge := s.active.Load()
+	if edge == nil {
+		return false
+	}
+	report, keys := edge.report.Load(), edge.GetBestPeer().CurrentSession()
+	return s.hasTwoKeys.Load() || report == nil || keys == nil || keys.Remote.BootID != report.bootID || now < report.receivedAt+redundancy.MaxCopyLag
+}
+
 // acceptCopy reports whether to send a copy of a packet to the site.
-func (s *attachedSite) acceptCopy(tag wire.SequenceTag, copyNumber uint8) bool {
+func (s *attachedSite) acceptCopy(now time.Duration, tag wire.SequenceTag, copyNumber uint8) bool {
 	switch {
 	case !tag.IsDivergent:
 	case !s.hasEdge() && copyNumber != 0: // A router eliminates nothing, and another PoP may be handing it copy 0.
 		return false
-	case s.edges.hasTwoKeys.Load(): // An edge that has just taken over needs both copies.
+	case s.edges.mayBeInQuarantine(now):
 		return s.delivered.AcceptCopy(tag, copyNumber)
 	}
 	return s.delivered.AcceptTag(tag)

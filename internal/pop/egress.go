@@ -91,7 +91,7 @@ func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, pac
 		return drop.SiteUnreachable
 	}
 	// No one machine sees all divergent copies, so the packet is counted where copy 0 arrives.
-	isAccepted := site.acceptCopy(packet.Tag, copyNumber)
+	isAccepted := site.acceptCopy(w.Now(), packet.Tag, copyNumber)
 	if packet.Tag.IsDivergent && copyNumber == 0 || !packet.Tag.IsDivergent && isAccepted {
 		w.usage.AddBytes(counter, len(packet.Data))
 	}

@@ -98,3 +98,16 @@ func TestRestartedEdgeRepeatsNoHedgedPacket(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	})
 }
+
+// The copies from a PoP of several members are divergent, so the new edge process needs both.
+func TestRestartedEdgeGetsTwoCopyTrafficFromMembersAtOnce(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 44, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		b.startFlow(trading, lhr, iad)
+		time.Sleep(2 * time.Second)
+		b.assertMaxGap(observeFlows(b.flows, 4*time.Second, func() {
+			b.sites[iad].stop()
+			b.startEdge(iad)
+		}), 200*time.Millisecond)
+	})
+}
