@@ -146,7 +146,7 @@ func (p *peer) answerProbe(request wire.RouteHeader, message []byte) {
 	header := stamp.Encode(p.shard.packetBuffer[:])
 	value := wire.AppendMessage(header, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
 	value = value[:len(value)+wire.TagSize]
-	header.SetPayloadID(keys.NewPayloadID(p.Lane(true)))
+	header.SetPayloadID(keys.NewPayloadID(p.SequenceSpace(true)))
 	keys.SealPayload(header, value[len(header):], new(session.Scratch))
 	p.SendControl(tested, wire.RecordRouted, value)
 }

@@ -69,7 +69,7 @@ type shard struct {
 	message       [1]udpio.Message
 	now           time.Duration
 
-	// A peer sends long trains from another goroutine.
+	// A peer sends long GSO batches from another goroutine.
 	sendMutex        sync.Mutex
 	writer           mmsg.Writer
 	sentMessageCount atomic.Int64

@@ -21,7 +21,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// MaxQueueCount leaves one lane for the worker that receives.
+// MaxQueueCount leaves one sequence space for the worker that receives.
 const MaxQueueCount = wire.MaxWorkers - 1
 
 // Options configures a Node.

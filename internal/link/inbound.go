@@ -35,7 +35,7 @@ type inbound struct {
 	ack                   wire.Ack
 	gaps                  pendingGaps
 	fullSize, limitedSize sizeRecord
-	laneSendTimes         [wire.LaneCount]wire.Timestamp
+	spaceSendTimes        [wire.SpaceCount]wire.Timestamp
 	// The latest datagram arrived at lastArrivalAt, and was read at lastReceivedAt.
 	lastArrivalAt, lastReceivedAt time.Duration
 	// resumedAt is the end of the last interruption.
@@ -61,7 +61,7 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	if header.SendTime.Sub(state.ack.SendTime) > 0 || now-state.lastReceivedAt > maxAckAge {
 		state.ack.SendTime, state.ack.ReceiveTime = header.SendTime, wire.NewTimestamp(reception.ArrivedAt)
 	}
-	if reception.MissingCount > 0 && header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() >= health.FalseAlarmDuration {
+	if reception.MissingCount > 0 && header.SendTime.Sub(state.spaceSendTimes[header.Space]).Abs() >= health.FalseAlarmDuration {
 		state.resumedAt = now
 	}
 	state.lastReceivedAt, state.lastArrivalAt = now, max(state.lastArrivalAt, reception.ArrivedAt)
@@ -71,11 +71,11 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	state.ack.ByteCount += uint32(reception.WireBytes)
 	// The missing datagrams were due before this one arrived, which may be long before it is read.
 	if reception.MissingCount != 0 && !l.monitor.hasOverflowedSince(reception.ArrivedAt-staleGapAge) &&
-		header.SendTime.Sub(state.laneSendTimes[header.Lane]).Abs() < staleGapAge {
+		header.SendTime.Sub(state.spaceSendTimes[header.Space]).Abs() < staleGapAge {
 		state.gaps.commit(reception.ArrivedAt, &state.ack)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
 	}
-	state.laneSendTimes[header.Lane] = header.SendTime
+	state.spaceSendTimes[header.Space] = header.SendTime
 	if reception.HasFullSize {
 		state.fullSize.recordArrival(header.SendTime)
 	}

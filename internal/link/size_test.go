@@ -46,7 +46,7 @@ func TestBackloggedDatagramDoesNotHideASizeProbe(t *testing.T) {
 	receiver := New(&Monitor{}, 0)
 	receiver.SetProviders(1, 0)
 	for _, sentAt := range []time.Duration{now, now - backlogDelay} {
-		header := wire.Header{Lane: wire.NewLane(0, sentAt == now), SendTime: wire.NewTimestamp(sentAt)}
+		header := wire.Header{Space: wire.NewSequenceSpace(0, sentAt == now), SendTime: wire.NewTimestamp(sentAt)}
 		receiver.RecordReception(now, &Reception{Header: header, ArrivedAt: now, DatagramCount: 1, HasFullSize: true})
 	}
 	assert.Zero(t, receiver.BuildAck(now, 0).FullSizeAge)

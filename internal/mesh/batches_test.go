@@ -89,9 +89,9 @@ func connectRecordingNodes(t *testing.T, remote string) (sender, receiver *recor
 	return newRecordingNode(key, initiator, remote, 1), newRecordingNode(key, responder, remote, 1)
 }
 
-// splitTrains cuts trains at random datagram boundaries, as a network and GRO do.
-func splitTrains(random *rand.Rand, trains []udpio.Message) (parts []udpio.Message) {
-	for _, part := range trains {
+// splitGSOBatches cuts GSO batches at random datagram boundaries, as a network and GRO do.
+func splitGSOBatches(random *rand.Rand, gsoBatches []udpio.Message) (parts []udpio.Message) {
+	for _, part := range gsoBatches {
 		for part.Data = range slices.Chunk(part.Data, (1+random.IntN(5))*part.SegmentSize) {
 			parts = append(parts, part)
 		}
@@ -119,9 +119,9 @@ func FuzzRecordsSurviveSplitting(f *testing.F) {
 		sender.worker.Flush()
 		for _, message := range sender.sent {
 			require.LessOrEqual(t, message.SegmentSize+sender.peer.getOverhead(0), wire.UnderlayMTU)
-			require.LessOrEqual(t, len(message.Data), udpio.MaxTrainDatagrams*message.SegmentSize)
+			require.LessOrEqual(t, len(message.Data), udpio.MaxSegmentCount*message.SegmentSize)
 		}
-		parts := splitTrains(random, sender.sent)
+		parts := splitGSOBatches(random, sender.sent)
 		if reorders {
 			for window := range slices.Chunk(parts, maxPendingParts/2) {
 				random.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
@@ -136,7 +136,7 @@ func FuzzRecordsSurviveSplitting(f *testing.F) {
 	})
 }
 
-// FuzzReceive gives arbitrary records from an authenticated peer to one worker as a train, and to
+// FuzzReceive gives arbitrary records from an authenticated peer to one worker as a GSO batch, and to
 // another as single datagrams. The first joins split records in place, the second through copies.
 func FuzzReceive(f *testing.F) {
 	const head, tail, routed = byte(wire.RecordHead << 3), byte(wire.RecordTail << 3), byte(wire.RecordRouted << 3)
@@ -159,7 +159,7 @@ func FuzzReceive(f *testing.F) {
 				sender.peer.CurrentSession().SealDatagram(header, session.Encrypted, datagram, new(session.Scratch))
 				message.Data = append(message.Data, datagram...)
 			}
-			for message.Data = range slices.Chunk(message.Data, message.SegmentSize*[]int{1, udpio.MaxTrainDatagrams}[index]) {
+			for message.Data = range slices.Chunk(message.Data, message.SegmentSize*[]int{1, udpio.MaxSegmentCount}[index]) {
 				receiver.worker.ProcessBatch([]udpio.Message{message})
 			}
 			values[index] = receiver.values
@@ -169,7 +169,7 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestOnlyBacklogHoldsTrains(t *testing.T) {
+func TestOnlyBacklogHoldsGSOBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender, _ := connectRecordingNodes(t, "192.0.2.1:1")
 		worker, backlog := sender.worker, []udpio.Message{{HasBacklog: true, Age: 2 * maxHoldTime}}
@@ -182,7 +182,7 @@ func TestOnlyBacklogHoldsTrains(t *testing.T) {
 		queueRecord(true)
 		require.LessOrEqual(t, worker.ProcessBatch(backlog), worker.Now()+maxHoldTime)
 		require.Len(t, sender.sent, 1)
-		require.True(t, wire.Lane(sender.sent[0].Data[wire.LaneOffset]).IsExpedited())
+		require.True(t, wire.SequenceSpace(sender.sent[0].Data[wire.SpaceOffset]).IsExpedited())
 
 		time.Sleep(maxHoldTime)
 		queueRecord(false)
@@ -196,7 +196,7 @@ func TestOnlyBacklogHoldsTrains(t *testing.T) {
 	})
 }
 
-func TestTrainMemoryIsBoundedAndOrderKept(t *testing.T) {
+func TestGSOBatchMemoryIsBoundedAndOrderKept(t *testing.T) {
 	sender, receiver := connectRecordingNodes(t, "192.0.2.1:1")
 	const recordCount = 3 * maxBufferSize / 1000
 	for index := range recordCount {

@@ -24,7 +24,7 @@ func (w *Worker) recordQueueingDelay(first wire.Header, age time.Duration) {
 	if first.IsDeferrable {
 		age -= link.SlowTick
 	}
-	if first.Lane.IsExpedited() {
+	if first.Space.IsExpedited() {
 		w.node.Monitor.Scheduler.RecordDelay(w.now, age)
 	}
 }

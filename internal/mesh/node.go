@@ -43,7 +43,7 @@ type Options struct {
 	// HandleForeignDatagram, if set, takes the datagrams of other protocols. It runs on a worker.
 	HandleForeignDatagram func(datagram []byte, source Address) drop.Reason
 	// FindPayloadKeys, if set, returns the session that opens a payload for this node, or nil. It lets
-	// runners decrypt in parallel, so any goroutine may call it.
+	// pipeline goroutines decrypt in parallel, so any goroutine may call it.
 	FindPayloadKeys func(wire.RouteHeader) *session.Session
 	// Environment is nil outside tests.
 	Environment Environment

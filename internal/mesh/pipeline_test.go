@@ -111,10 +111,10 @@ func TestPipelineKeepsOrderAndRejectsForgedAndReplayedDatagrams(t *testing.T) {
 	}
 	require.Zero(t, sender.worker.batches.pool.UsedSize())
 
-	// Each train arrives with every datagram corrupt, then intact, and then again.
-	trains, datagramCount := sender.sent, 0
+	// Each GSO batch arrives with every datagram corrupt, then intact, and then again.
+	gsoBatches, datagramCount := sender.sent, 0
 	sender.sent = nil
-	for _, sent := range trains {
+	for _, sent := range gsoBatches {
 		sender.Send([]udpio.Message{sent, sent, sent})
 		for datagram := range slices.Chunk(sender.sent[len(sender.sent)-3].Data, sent.SegmentSize) {
 			datagram[len(datagram)-wire.TagSize-1]++

@@ -86,7 +86,7 @@ func (w *Worker) pollPeer(peer *Peer) {
 		relayed := &w.relayedBatch
 		relayed.reset(&w.batches.pool, Hop{Peer: peer})
 		w.writeProbe(relayed, w.actions.Relayed, &result.acks)
-		relayed.reserveCounters(current, Address{}, wire.Header{Provider: relayProvider, Lane: w.Lane(true), SendTime: wire.NewTimestamp(w.now)})
+		relayed.reserveCounters(current, Address{}, wire.Header{Provider: relayProvider, Space: w.SequenceSpace(true), SendTime: wire.NewTimestamp(w.now)})
 		w.backbone.RelayDatagram(peer, relayed.seal(&w.decoder.scratch).Data)
 	}
 	if result.initiation != nil && peer.role == RoleNeighbor && peer.Selection().State() == health.Down && w.AdmitControl(peer, scheduler.Liveness) {

@@ -43,15 +43,15 @@ func (p *prefetcher) prefetchMessages(table *sessionTable, messages []udpio.Mess
 	}
 	for index, found := range sessions {
 		if found != nil {
-			provider, lane := wire.ParseLane(messages[index].Data)
+			provider, space := wire.ParseSequenceSpace(messages[index].Data)
 			found.peer.prefetchPath(provider)
 			prefetch.Line(&found.Remote)
-			p.keys[index] = found.PrefetchKey(true, provider, lane)
+			p.keys[index] = found.PrefetchKey(true, provider, space)
 		}
 	}
 	for index, found := range sessions {
 		if found != nil {
-			provider, _ := wire.ParseLane(messages[index].Data)
+			provider, _ := wire.ParseSequenceSpace(messages[index].Data)
 			p.keys[index].PrefetchCipher()
 			found.peer.link.PrefetchReception(provider)
 		}
@@ -83,7 +83,7 @@ func (p *prefetcher) prefetchBatches(workerIndex int, batches []*outboundBatch) 
 	for index, batch := range batches {
 		if keys := batch.hop.Peer.CurrentSession(); keys != nil {
 			prefetch.Line(&keys.Remote)
-			p.keys[index] = keys.PrefetchKey(false, batch.hop.Provider, wire.NewLane(workerIndex, batch.hop.IsExpedited))
+			p.keys[index] = keys.PrefetchKey(false, batch.hop.Provider, wire.NewSequenceSpace(workerIndex, batch.hop.IsExpedited))
 		}
 	}
 	for index, batch := range batches {

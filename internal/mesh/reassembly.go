@@ -13,7 +13,7 @@ const maxPendingParts = 32
 type splitID struct {
 	counter  uint64
 	provider wire.ProviderID
-	lane     wire.Lane
+	space    wire.SequenceSpace
 }
 
 type pendingPart struct {
@@ -23,7 +23,7 @@ type pendingPart struct {
 	isHead bool
 }
 
-// reassembler joins the two parts of records that arrive in separate trains, in either order.
+// reassembler joins the two parts of records that arrive in separate GSO batches, in either order.
 // A part whose counterpart was lost stays until its slot is needed.
 type reassembler struct {
 	mutex         sync.Mutex

@@ -15,7 +15,7 @@ import (
 // maxMessageAge discards what has queued up during a pause. Its senders have long since failed over.
 const maxMessageAge = time.Second
 
-// receiveRun is the state of consecutive datagrams of one lane, which are accounted together.
+// receiveRun is the state of consecutive datagrams of one sequence space, which are accounted together.
 type receiveRun struct {
 	session *peerSession
 	// source is the zero Address for a datagram that came through other PoPs.
@@ -193,7 +193,7 @@ func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, valu
 // receivePart reassembles a record whose two parts arrive in separate messages.
 func (w *Worker) receivePart(run *receiveRun, isHead bool, data []byte) drop.Reason {
 	header := &run.reception.Header
-	id := splitID{counter: header.Counter, provider: header.Provider, lane: header.Lane}
+	id := splitID{counter: header.Counter, provider: header.Provider, space: header.Space}
 	if len(data) == 0 {
 		return drop.Malformed
 	}

@@ -82,7 +82,7 @@ func (w *Worker) EndSealedRecord(keys *session.Session) {
 	case keys == nil:
 		batch.EndRecord()
 	default:
-		batch.EndSealedRecord(keys, w.Lane(batch.hop.IsExpedited))
+		batch.EndSealedRecord(keys, w.SequenceSpace(batch.hop.IsExpedited))
 	}
 }
 
@@ -187,7 +187,7 @@ func (w *Worker) finishBatch(batch *outboundBatch) bool {
 		AckRequest:   max(hop.getAckRequest(), batch.probeRequest),
 		IsDeferrable: batch.isDeferrable,
 		Provider:     hop.Provider,
-		Lane:         w.Lane(hop.IsExpedited),
+		Space:        w.SequenceSpace(hop.IsExpedited),
 		SendTime:     wire.NewTimestamp(w.now),
 	})
 	return true

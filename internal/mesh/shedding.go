@@ -36,7 +36,7 @@ func (f *delayFloor) measureQueueingDelay(now, sendTime wire.Timestamp) time.Dur
 // shouldShed reports whether to drop the packets and messages of a datagram. Its acknowledgements still count.
 func (w *Worker) shouldShed(received *peerSession, header wire.Header) bool {
 	delay := received.delayFloors[header.Provider].measureQueueingDelay(wire.NewTimestamp(w.now), header.SendTime)
-	if delay <= maxOrdinaryDelay || delay <= maxExpeditedDelay && header.Lane.IsExpedited() || !w.node.Monitor.Scheduler.IsOverloaded(w.now) {
+	if delay <= maxOrdinaryDelay || delay <= maxExpeditedDelay && header.Space.IsExpedited() || !w.node.Monitor.Scheduler.IsOverloaded(w.now) {
 		return false
 	}
 	w.node.Monitor.RecordOverflow(w.now) // Such a queue also drops datagrams, and that says nothing about one path.

@@ -12,7 +12,7 @@ import (
 
 // timer is a peer's entry in a timerQueue.
 type timer struct {
-	// queue never changes, so a path's probes stay in one lane, where a gap shows their loss.
+	// queue never changes, so a path's probes stay in one sequence space, where a gap shows their loss.
 	queue *timerQueue
 	// deadline is 0 while the peer is not queued.
 	deadline  atomic.Int64

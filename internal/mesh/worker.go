@@ -55,7 +55,7 @@ type RecordPrefetcher interface {
 	PrefetchRecords(records []Record)
 }
 
-// Worker holds buffers and lanes that one goroutine uses at a time.
+// Worker holds buffers and sequence spaces that one goroutine uses at a time.
 type Worker struct {
 	node    *Node
 	index   int
@@ -122,8 +122,10 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 // Now returns the node's clock as of the start of the batch.
 func (w *Worker) Now() time.Duration { return w.now }
 
-// Lane returns one of the worker's two lanes.
-func (w *Worker) Lane(isExpedited bool) wire.Lane { return wire.NewLane(w.index, isExpedited) }
+// SequenceSpace returns one of the worker's two sequence spaces.
+func (w *Worker) SequenceSpace(isExpedited bool) wire.SequenceSpace {
+	return wire.NewSequenceSpace(w.index, isExpedited)
+}
 
 // Wake makes the worker run a batch soon. Any goroutine may call it.
 func (w *Worker) Wake() { w.conn.Wake() }

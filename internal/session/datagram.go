@@ -51,28 +51,28 @@ func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associa
 }
 
 // ReserveCounters sets the session index and the counter in the header of the first of count
-// datagrams. Only the owner of header.Lane may call it.
+// datagrams. Only the owner of header.Space may call it.
 func (s *Session) ReserveCounters(header *wire.Header, count int) {
-	header.Session, header.Counter = s.Remote.Index, s.outbound.getKey(uint8(header.Provider), header.Lane).takeCounters(count)
+	header.Session, header.Counter = s.Remote.Index, s.outbound.getKey(uint8(header.Provider), header.Space).takeCounters(count)
 }
 
 // SealDatagram writes header and the tag around the records in datagram. Each reserved counter
-// must be used only once. It takes no lock, so the datagrams of one lane can be sealed in parallel.
+// must be used only once. It takes no lock, so the datagrams of one sequence space can be sealed in parallel.
 func (s *Session) SealDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) {
 	header.Encode(datagram)
 	associated, sealed := scratch.splitDatagram(protection, datagram)
-	s.outbound.getKey(uint8(header.Provider), header.Lane).seal(scratch.nonce.encode(header.Counter), associated, sealed)
+	s.outbound.getKey(uint8(header.Provider), header.Space).seal(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 
 // VerifyDatagram authenticates datagram, whose parsed header is given, and decrypts it in place.
 // It takes no lock, and does not detect a replay.
 func (s *Session) VerifyDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) bool {
 	associated, sealed := scratch.splitDatagram(protection, datagram)
-	return s.inbound.getKey(uint8(header.Provider), header.Lane).open(scratch.nonce.encode(header.Counter), associated, sealed)
+	return s.inbound.getKey(uint8(header.Provider), header.Space).open(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 
 // AcceptDatagram rejects a replay of a datagram that VerifyDatagram has passed. missingCount is
 // that of Window.Accept.
 func (s *Session) AcceptDatagram(header wire.Header) (missingCount int, err error) {
-	return s.inbound.getKey(uint8(header.Provider), header.Lane).acceptCounter(header.Counter)
+	return s.inbound.getKey(uint8(header.Provider), header.Space).acceptCounter(header.Counter)
 }

@@ -6,15 +6,15 @@ import (
 )
 
 // KeyReference locates a key for prefetching. The zero value is a key that has not been derived.
-type KeyReference struct{ key *laneKey }
+type KeyReference struct{ key *spaceKey }
 
-// PrefetchKey starts to load the counters of the key for datagrams on provider in lane.
-func (s *Session) PrefetchKey(isInbound bool, provider wire.ProviderID, lane wire.Lane) (found KeyReference) {
+// PrefetchKey starts to load the counters of the key for datagrams on provider in space.
+func (s *Session) PrefetchKey(isInbound bool, provider wire.ProviderID, space wire.SequenceSpace) (found KeyReference) {
 	table := &s.outbound
 	if isInbound {
 		table = &s.inbound
 	}
-	if keys := table.lanes[lane].Load(); keys != nil {
+	if keys := table.spaces[space].Load(); keys != nil {
 		found.key = keys[provider].Load()
 		prefetch.Value(found.key)
 	}

@@ -28,7 +28,7 @@ const (
 	purposeCount   = payloadPurpose + 1
 )
 
-// Session holds the keys of one handshake. Each direction, purpose and lane has its own key and
+// Session holds the keys of one handshake. Each direction, purpose and sequence space has its own key and
 // counter, derived on first use, so no nonce repeats and workers share no send state.
 type Session struct {
 	// Local and Remote are what each side announced in the handshake.
@@ -38,11 +38,11 @@ type Session struct {
 
 type keyTable struct {
 	secret [32]byte
-	lanes  [wire.LaneCount]atomic.Pointer[[purposeCount]atomic.Pointer[laneKey]]
+	spaces [wire.SpaceCount]atomic.Pointer[[purposeCount]atomic.Pointer[spaceKey]]
 }
 
-// laneKey is one AES-128-GCM key. The mutex guards window, and a lane's owner nextCounter.
-type laneKey struct {
+// spaceKey is one AES-128-GCM key. The mutex guards window, and a sequence space's owner nextCounter.
+type spaceKey struct {
 	mutex       sync.Mutex
 	aead        cipher.AEAD
 	aeadState   prefetch.Object
@@ -50,20 +50,20 @@ type laneKey struct {
 	window      Window
 }
 
-func (t *keyTable) getKey(purpose uint8, lane wire.Lane) *laneKey {
-	if t.lanes[lane].Load() == nil {
-		t.lanes[lane].CompareAndSwap(nil, new([purposeCount]atomic.Pointer[laneKey]))
+func (t *keyTable) getKey(purpose uint8, space wire.SequenceSpace) *spaceKey {
+	if t.spaces[space].Load() == nil {
+		t.spaces[space].CompareAndSwap(nil, new([purposeCount]atomic.Pointer[spaceKey]))
 	}
-	slot := &t.lanes[lane].Load()[purpose]
+	slot := &t.spaces[space].Load()[purpose]
 	if slot.Load() == nil {
-		aead := deriveAEAD(t.secret[:], purpose, lane)
-		slot.CompareAndSwap(nil, &laneKey{aead: aead, aeadState: prefetch.FindObject(aead)})
+		aead := deriveAEAD(t.secret[:], purpose, space)
+		slot.CompareAndSwap(nil, &spaceKey{aead: aead, aeadState: prefetch.FindObject(aead)})
 	}
 	return slot.Load()
 }
 
-func deriveAEAD(secret []byte, purpose uint8, lane wire.Lane) cipher.AEAD {
-	key := must(hkdf.Expand(sha256.New, secret, string([]byte{purpose, byte(lane)}), 16))
+func deriveAEAD(secret []byte, purpose uint8, space wire.SequenceSpace) cipher.AEAD {
+	key := must(hkdf.Expand(sha256.New, secret, string([]byte{purpose, byte(space)}), 16))
 	return must(cipher.NewGCM(must(aes.NewCipher(key))))
 }
 
@@ -76,7 +76,7 @@ func must[T any](value T, err error) T {
 }
 
 // takeCounters returns the first of count unused counters.
-func (k *laneKey) takeCounters(count int) uint64 {
+func (k *spaceKey) takeCounters(count int) uint64 {
 	// At 10 million packets a second this takes 325 days without a rekey.
 	if k.nextCounter += uint64(count); k.nextCounter > wire.MaxCounter {
 		panic("session: counter exhausted")
@@ -93,17 +93,17 @@ func (n *nonce) encode(counter uint64) []byte {
 }
 
 // seal encrypts sealed in place, except for its last wire.TagSize bytes, which receive the tag.
-func (k *laneKey) seal(nonce, associated, sealed []byte) {
+func (k *spaceKey) seal(nonce, associated, sealed []byte) {
 	k.aead.Seal(sealed[:0], nonce, sealed[:len(sealed)-wire.TagSize], associated)
 }
 
 // open reverses seal, and reports whether the tag is right.
-func (k *laneKey) open(nonce, associated, sealed []byte) bool {
+func (k *spaceKey) open(nonce, associated, sealed []byte) bool {
 	_, err := k.aead.Open(sealed[:0], nonce, sealed, associated)
 	return err == nil
 }
 
-func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
+func (k *spaceKey) acceptCounter(counter uint64) (missingCount int, err error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	missingCount, isFresh := k.window.Accept(counter)
@@ -113,27 +113,27 @@ func (k *laneKey) acceptCounter(counter uint64) (missingCount int, err error) {
 	return missingCount, nil
 }
 
-// NewPayloadID returns an unused ID. Only the owner of lane may call it.
-func (s *Session) NewPayloadID(lane wire.Lane) wire.PayloadID {
-	key := s.outbound.getKey(payloadPurpose, lane)
-	return wire.PayloadID{Counter: key.takeCounters(1), Key: uint8(s.Remote.Index), Lane: lane}
+// NewPayloadID returns an unused ID. Only the owner of space may call it.
+func (s *Session) NewPayloadID(space wire.SequenceSpace) wire.PayloadID {
+	key := s.outbound.getKey(payloadPurpose, space)
+	return wire.PayloadID{Counter: key.takeCounters(1), Key: uint8(s.Remote.Index), Space: space}
 }
 
 // SealPayload encrypts payload in place, bound to header, which must have its wire.PayloadID. The
 // last wire.TagSize bytes of payload receive the tag. An ID must be used only once.
 func (s *Session) SealPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) {
 	id := header.PayloadID()
-	s.outbound.getKey(payloadPurpose, id.Lane).seal(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
+	s.outbound.getKey(payloadPurpose, id.Space).seal(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
 }
 
 // VerifyPayload authenticates payload and decrypts it in place. It does not detect a replay.
 func (s *Session) VerifyPayload(header wire.RouteHeader, payload []byte, scratch *Scratch) bool {
 	id := header.PayloadID()
-	return s.inbound.getKey(payloadPurpose, id.Lane).open(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
+	return s.inbound.getKey(payloadPurpose, id.Space).open(scratch.nonce.encode(id.Counter), header.ImmutableBytes(), payload)
 }
 
 // AcceptPayload follows VerifyPayload. It returns ErrReplayed for an ID that it has seen.
 func (s *Session) AcceptPayload(id wire.PayloadID) error {
-	_, err := s.inbound.getKey(payloadPurpose, id.Lane).acceptCounter(id.Counter)
+	_, err := s.inbound.getKey(payloadPurpose, id.Space).acceptCounter(id.Counter)
 	return err
 }

@@ -63,7 +63,7 @@ func openDatagram(keys *Session, protection Protection, datagram []byte) ([]byte
 func TestDatagramOpensOnceAndOnlyUnchanged(t *testing.T) {
 	for _, protection := range []Protection{Authenticated, Encrypted} {
 		sender, receiver := establishSessions(t)
-		datagram := sealDatagram(sender, wire.Header{Provider: 2, Lane: 5}, protection)
+		datagram := sealDatagram(sender, wire.Header{Provider: 2, Space: 5}, protection)
 		assert.Equal(t, protection == Authenticated, bytes.Contains(datagram, plaintext))
 		for offset := range datagram {
 			datagram[offset] ^= 1
@@ -81,19 +81,19 @@ func TestDatagramOpensOnceAndOnlyUnchanged(t *testing.T) {
 	}
 }
 
-// Every lane's counter starts at 0, so a shared key would repeat a nonce.
-func TestEveryPathLaneAndDirectionHasItsOwnKey(t *testing.T) {
+// Every sequence space's counter starts at 0, so a shared key would repeat a nonce.
+func TestEveryPathSequenceSpaceAndDirectionHasItsOwnKey(t *testing.T) {
 	initiator, responder := establishSessions(t)
 	ciphertexts := map[string]bool{}
 	for _, keys := range []*Session{initiator, responder} {
 		for provider := range wire.ProviderID(wire.MaxProviders) {
-			for lane := range wire.Lane(wire.LaneCount) {
-				_, body, _ := wire.ParseHeader(sealDatagram(keys, wire.Header{Provider: provider, Lane: lane}, Encrypted))
+			for space := range wire.SequenceSpace(wire.SpaceCount) {
+				_, body, _ := wire.ParseHeader(sealDatagram(keys, wire.Header{Provider: provider, Space: space}, Encrypted))
 				ciphertexts[string(body)] = true
 			}
 		}
 	}
-	assert.Len(t, ciphertexts, 2*wire.MaxProviders*wire.LaneCount)
+	assert.Len(t, ciphertexts, 2*wire.MaxProviders*wire.SpaceCount)
 }
 
 func TestPayloadIsBoundToItsRouteAndDeliveredOnce(t *testing.T) {

@@ -2,12 +2,12 @@ package session
 
 const (
 	minWindowWords = 4
-	// maxWindowWords covers 4 million counters: over 1 s at the peak rate of one lane.
+	// maxWindowWords covers 4 million counters: over 1 s at the peak rate of one sequence space.
 	maxWindowWords = 1 << 16
 )
 
 // Window rejects repeated counters. It grows with the span of the counters that it has seen, so
-// an idle lane costs 32 bytes and a busy one tolerates a second of reordering. The zero value is
+// an idle sequence space costs 32 bytes and a busy one tolerates a second of reordering. The zero value is
 // empty. It is not safe for concurrent use.
 type Window struct {
 	// words is a ring with one bit per counter; its length is a power of two.

@@ -195,7 +195,7 @@ func (c *socketConn) computeAge(now time.Time, receiveTime int64) time.Duration 
 }
 
 // dispatchMessage adds message to destination. If a middlebox has rewritten TTLs, GRO may have merged
-// lanes of several workers into it. Their datagrams then go to those workers' mailboxes.
+// sequence spaces of several workers into it. Their datagrams then go to those workers' mailboxes.
 func (c *socketConn) dispatchMessage(destination *[]Message, message Message) {
 	conns := c.group.conns
 	isMixed := false

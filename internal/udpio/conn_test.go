@@ -70,9 +70,9 @@ func collectDatagrams(t testing.TB, count int, conns ...Conn) [][]Message {
 	return received
 }
 
-func TestTrainsArriveWithAndWithoutOffload(t *testing.T) {
-	train := make([]byte, MaxTrainDatagrams*1452-100)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(train)
+func TestGSOBatchesArriveWithAndWithoutOffload(t *testing.T) {
+	gsoBatch := make([]byte, MaxSegmentCount*1452-100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(gsoBatch)
 	for _, address := range []netip.AddrPort{loopbackIPv4, loopbackIPv6} {
 		for _, mode := range []string{"offload", "no GSO", "no GRO", "GSO rejected"} {
 			t.Run(fmt.Sprint(address, " ", mode), func(t *testing.T) {
@@ -81,9 +81,9 @@ func TestTrainsArriveWithAndWithoutOffload(t *testing.T) {
 				if mode == "GSO rejected" { // GSO over IPv4 needs checksums
 					require.NoError(t, unix.SetsockoptInt(sender.(*socketConn).sockets[0].FD(), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
 				}
-				require.Zero(t, sender.Send([]Message{{Data: train, SegmentSize: 1452, Remote: receiver.LocalAddresses()[1]}}))
-				for index, message := range collectDatagrams(t, MaxTrainDatagrams, receiver)[0] {
-					require.Equal(t, train[index*1452:min((index+1)*1452, len(train))], message.Data)
+				require.Zero(t, sender.Send([]Message{{Data: gsoBatch, SegmentSize: 1452, Remote: receiver.LocalAddresses()[1]}}))
+				for index, message := range collectDatagrams(t, MaxSegmentCount, receiver)[0] {
+					require.Equal(t, gsoBatch[index*1452:min((index+1)*1452, len(gsoBatch))], message.Data)
 					require.Equal(t, 1, message.AddressIndex)
 					require.Equal(t, netip.AddrPortFrom(address.Addr(), sender.LocalAddresses()[0].Port()), message.Remote)
 				}
@@ -92,12 +92,12 @@ func TestTrainsArriveWithAndWithoutOffload(t *testing.T) {
 	}
 }
 
-func TestEachLaneReachesItsWorker(t *testing.T) {
+func TestEachSequenceSpaceReachesItsWorker(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	workers := openConns(t, Options{WorkerCount: 3, SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)
 	sender, remote := openConns(t, Options{}, loopbackIPv4)[0], workers[0].LocalAddresses()[1]
 	checkWorkers := func() {
-		for workerIndex, messages := range collectDatagrams(t, MaxTrainDatagrams, workers...) {
+		for workerIndex, messages := range collectDatagrams(t, MaxSegmentCount, workers...) {
 			require.NotEmpty(t, messages)
 			for _, message := range messages {
 				require.Equal(t, workerIndex, SelectWorker(message.Data, len(workers)))
@@ -105,10 +105,10 @@ func TestEachLaneReachesItsWorker(t *testing.T) {
 			}
 		}
 	}
-	var mixedTrain []byte
-	for range MaxTrainDatagrams {
-		datagram := buildDatagram(wire.Header{Session: random.Uint32(), Lane: wire.Lane(random.IntN(wire.LaneCount)), Provider: 7}, 100)
-		mixedTrain = append(mixedTrain, datagram...)
+	var mixedGSOBatch []byte
+	for range MaxSegmentCount {
+		datagram := buildDatagram(wire.Header{Session: random.Uint32(), Space: wire.SequenceSpace(random.IntN(wire.SpaceCount)), Provider: 7}, 100)
+		mixedGSOBatch = append(mixedGSOBatch, datagram...)
 		sendDatagram(t, sender, remote, datagram)
 	}
 	checkWorkers()
@@ -116,7 +116,7 @@ func TestEachLaneReachesItsWorker(t *testing.T) {
 		conn := worker.(*socketConn)
 		require.Zero(t, cap(conn.mailbox.storage)+cap(conn.mailboxStorage), "the kernel's steering differs from SelectWorker")
 	}
-	require.Zero(t, sender.Send([]Message{{Data: mixedTrain, SegmentSize: 100, Remote: remote}}))
+	require.Zero(t, sender.Send([]Message{{Data: mixedGSOBatch, SegmentSize: 100, Remote: remote}}))
 	checkWorkers()
 }
 
@@ -150,7 +150,7 @@ func TestDeferrableDatagramEndsNoWaitAndKeepsItsOrder(t *testing.T) {
 	const timeout = 30 * time.Millisecond
 	receiver := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)[0]
 	sender, remote := openConns(t, Options{}, loopbackIPv4)[0], receiver.LocalAddresses()[1]
-	probe := buildDatagram(wire.Header{Lane: wire.NewLane(0, true), IsDeferrable: true}, 100)
+	probe := buildDatagram(wire.Header{Space: wire.NewSequenceSpace(0, true), IsDeferrable: true}, 100)
 	sendDatagram(t, sender, remote, probe)
 	start := time.Now()
 	messages, err := receiver.Receive(timeout)
@@ -159,7 +159,7 @@ func TestDeferrableDatagramEndsNoWaitAndKeepsItsOrder(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(start), timeout)
 
 	sendDatagram(t, sender, remote, probe)
-	sendDatagram(t, sender, remote, buildDatagram(wire.Header{Lane: wire.NewLane(0, true)}, 100))
+	sendDatagram(t, sender, remote, buildDatagram(wire.Header{Space: wire.NewSequenceSpace(0, true)}, 100))
 	messages, err = receiver.Receive(testTimeout)
 	require.NoError(t, err)
 	require.Len(t, messages, 2)
@@ -173,7 +173,7 @@ func TestExpeditedDatagramPassesOverflowingSocket(t *testing.T) {
 	for _, socket := range receiver.(*socketConn).sockets {
 		require.NoError(t, unix.SetsockoptInt(socket.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, 8000))
 	}
-	bulk, voice := buildDatagram(wire.Header{}, 1000), buildDatagram(wire.Header{Lane: wire.NewLane(0, true)}, 100)
+	bulk, voice := buildDatagram(wire.Header{}, 1000), buildDatagram(wire.Header{Space: wire.NewSequenceSpace(0, true)}, 100)
 	for range floodCount {
 		sendDatagram(t, sender, remote, bulk)
 	}
@@ -196,7 +196,7 @@ func TestExpeditedBacklogLeavesOneBufferToOrdinaryMessages(t *testing.T) {
 	receiver, sender := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
 	for addressIndex, voiceCount := range []int{20, 1} {
 		for index := range 20 + voiceCount {
-			sendDatagram(t, sender, receiver.LocalAddresses()[addressIndex], buildDatagram(wire.Header{Lane: wire.NewLane(0, index >= 20)}, 100))
+			sendDatagram(t, sender, receiver.LocalAddresses()[addressIndex], buildDatagram(wire.Header{Space: wire.NewSequenceSpace(0, index >= 20)}, 100))
 		}
 	}
 	_, err := receiver.Receive(testTimeout)
@@ -393,15 +393,15 @@ func BenchmarkWakeBesideBusyWorker(b *testing.B) {
 	b.ReportMetric(float64(totalDelay.Microseconds())/float64(b.N), "µs/wake")
 }
 
-// BenchmarkLoopback sends and receives four full trains per iteration, on one core.
+// BenchmarkLoopback sends and receives four full GSO batches per iteration, on one core.
 func BenchmarkLoopback(b *testing.B) {
 	for _, disableOffload := range []bool{false, true} {
 		b.Run(fmt.Sprint("DisableOffload=", disableOffload), func(b *testing.B) {
 			conn := openConns(b, Options{DisableOffload: disableOffload}, loopbackIPv4)[0]
-			trains := slices.Repeat([]Message{{Data: make([]byte, MaxTrainDatagrams*1472), SegmentSize: 1472, Remote: conn.LocalAddresses()[0]}}, 4)
+			gsoBatches := slices.Repeat([]Message{{Data: make([]byte, MaxSegmentCount*1472), SegmentSize: 1472, Remote: conn.LocalAddresses()[0]}}, 4)
 			receivedSize := 0
 			for b.Loop() {
-				conn.Send(trains)
+				conn.Send(gsoBatches)
 				for messages, _ := conn.Receive(0); len(messages) > 0; messages, _ = conn.Receive(0) {
 					for _, message := range messages {
 						receivedSize += len(message.Data)

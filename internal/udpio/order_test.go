@@ -13,11 +13,11 @@ import (
 )
 
 func TestBacklogOfSeveralAddressesIsReturnedInOrderOfArrival(t *testing.T) {
-	t.Run("ordinary", func(t *testing.T) { checkOrderOfBacklog(t, wire.NewLane(0, false)) })
-	t.Run("expedited", func(t *testing.T) { checkOrderOfBacklog(t, wire.NewLane(0, true)) })
+	t.Run("ordinary", func(t *testing.T) { checkOrderOfBacklog(t, wire.NewSequenceSpace(0, false)) })
+	t.Run("expedited", func(t *testing.T) { checkOrderOfBacklog(t, wire.NewSequenceSpace(0, true)) })
 }
 
-func checkOrderOfBacklog(t *testing.T, lane wire.Lane) {
+func checkOrderOfBacklog(t *testing.T, space wire.SequenceSpace) {
 	const datagramCount = 200
 	receiver, sender := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
 	waitForTimestamps(t, sender)
@@ -26,7 +26,7 @@ func checkOrderOfBacklog(t *testing.T, lane wire.Lane) {
 		if random.IntN(20) == 0 {
 			addressIndex = random.IntN(3)
 		}
-		sendDatagram(t, sender, receiver.LocalAddresses()[addressIndex], binary.BigEndian.AppendUint16(buildDatagram(wire.Header{Lane: lane}, wire.HeaderSize), sequence))
+		sendDatagram(t, sender, receiver.LocalAddresses()[addressIndex], binary.BigEndian.AppendUint16(buildDatagram(wire.Header{Space: space}, wire.HeaderSize), sequence))
 	}
 	for expected, deadline := 0, time.Now().Add(testTimeout); expected < datagramCount; {
 		require.True(t, time.Now().Before(deadline), "datagram %d is missing", expected)

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// MaxTrainDatagrams is the most full-size datagrams that fit in one Message.
-const MaxTrainDatagrams = 44
+// MaxSegmentCount is the most full-size datagrams that fit in one Message.
+const MaxSegmentCount = 44
 
-// Message is one datagram, or a train of datagrams between the same two addresses.
+// Message is one datagram, or a GSO batch of datagrams between the same two addresses.
 type Message struct {
 	Data []byte
 	// SegmentSize is the size of each datagram in Data. The last one may be shorter.
@@ -84,9 +84,9 @@ type Options struct {
 	// AllowsMissing accepts an address or interface that does not exist yet, until Rebinder.Rebind.
 	// It needs one socket per address.
 	AllowsMissing bool
-	// WorkerCount is the number of Conns. Each lane of a session always reaches the same one.
+	// WorkerCount is the number of Conns. Each sequence space of a session always reaches the same one.
 	WorkerCount int
-	// SeparateExpedited gives expedited lanes their own receive buffers, so that overload does not
+	// SeparateExpedited gives expedited sequence spaces their own receive buffers, so that overload does not
 	// drop probes and voice. A datagram with wire.Header.IsDeferrable then ends no wait of Receive.
 	SeparateExpedited bool
 	// WakeInterval is the least time between two wake-ups of a worker, like interrupt moderation

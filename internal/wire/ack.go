@@ -60,7 +60,7 @@ type Ack struct {
 	// DatagramCount and ByteCount count authentic datagrams, IP and UDP headers included.
 	DatagramCount uint32
 	ByteCount     uint32
-	// LostCount sums the gaps in the counters of all lanes.
+	// LostCount sums the gaps in the counters of all sequence spaces.
 	LostCount uint16
 	// FullSizeAge is how long before SendTime the last full-size datagram was sent, in units of
 	// 16 ms. It saturates at 255.

@@ -51,7 +51,7 @@ func IsDeferrable(datagram []byte) bool {
 
 // IsExpedited reports whether the receiver of datagram serves it first.
 func IsExpedited(datagram []byte) bool {
-	return len(datagram) > LaneOffset && Lane(datagram[LaneOffset]).IsExpedited()
+	return len(datagram) > SpaceOffset && SequenceSpace(datagram[SpaceOffset]).IsExpedited()
 }
 
 // ParseDatagramType returns DatagramInvalid for an empty datagram or another version.
@@ -73,28 +73,28 @@ const (
 	AckImmediate
 )
 
-// Lane is an independent sequence of counters under its own key. Each worker sends on two lanes,
+// SequenceSpace is an independent sequence of counters under its own key. Each worker sends on two sequence spaces,
 // one of them expedited, so workers share no send state.
-type Lane uint8
+type SequenceSpace uint8
 
-// LaneCount is the number of lanes of a path.
-const LaneCount = 2 * MaxWorkers
+// SpaceCount is the number of sequence spaces of a path.
+const SpaceCount = 2 * MaxWorkers
 
-// NewLane returns one of the two lanes of a worker.
-func NewLane(workerIndex int, expedited bool) Lane {
+// NewSequenceSpace returns one of the two sequence spaces of a worker.
+func NewSequenceSpace(workerIndex int, expedited bool) SequenceSpace {
 	if expedited {
-		return Lane(workerIndex<<1 | 1)
+		return SequenceSpace(workerIndex<<1 | 1)
 	}
-	return Lane(workerIndex << 1)
+	return SequenceSpace(workerIndex << 1)
 }
 
-// IsExpedited reports whether the receiver serves the lane first.
-func (l Lane) IsExpedited() bool { return l&1 != 0 }
+// IsExpedited reports whether the receiver serves the sequence space first.
+func (l SequenceSpace) IsExpedited() bool { return l&1 != 0 }
 
 // Offsets of the header fields by which the kernel steers a datagram to a socket.
 const (
-	// LaneOffset is the byte with the provider (3 bits), the worker (4) and the expedited bit.
-	LaneOffset = 1
+	// SpaceOffset is the byte with the provider (3 bits), the worker (4) and the expedited bit.
+	SpaceOffset = 1
 	// SessionOffset is the receiver's 32-bit session index.
 	SessionOffset = 2
 )
@@ -116,7 +116,7 @@ type Header struct {
 	// IsDeferrable marks a probe that need not wake its receiver.
 	IsDeferrable bool
 	Provider     ProviderID
-	Lane         Lane
+	Space        SequenceSpace
 	// Session is the index that the receiver chose in the handshake.
 	Session  uint32
 	Counter  uint64
@@ -129,20 +129,20 @@ func (h Header) Encode(datagram []byte) {
 	if h.IsDeferrable {
 		datagram[0] &^= typeMask
 	}
-	datagram[LaneOffset] = byte(h.Provider)<<5 | byte(h.Lane)
+	datagram[SpaceOffset] = byte(h.Provider)<<5 | byte(h.Space)
 	binary.BigEndian.PutUint32(datagram[SessionOffset:], h.Session)
 	putUint48(datagram[6:], h.Counter)
 	binary.BigEndian.PutUint32(datagram[12:], uint32(h.SendTime))
 }
 
-// Follows reports whether h is the header of the next datagram in the lane of previous.
+// Follows reports whether h is the header of the next datagram in the sequence space of previous.
 func (h *Header) Follows(previous *Header) bool {
-	return h.Counter == previous.Counter+1 && h.Session == previous.Session && h.Provider == previous.Provider && h.Lane == previous.Lane
+	return h.Counter == previous.Counter+1 && h.Session == previous.Session && h.Provider == previous.Provider && h.Space == previous.Space
 }
 
-// ParseLane returns two fields of a datagram with at least HeaderSize bytes.
-func ParseLane(datagram []byte) (ProviderID, Lane) {
-	return ProviderID(datagram[LaneOffset] >> 5), Lane(datagram[LaneOffset] % LaneCount)
+// ParseSequenceSpace returns two fields of a datagram with at least HeaderSize bytes.
+func ParseSequenceSpace(datagram []byte) (ProviderID, SequenceSpace) {
+	return ProviderID(datagram[SpaceOffset] >> 5), SequenceSpace(datagram[SpaceOffset] % SpaceCount)
 }
 
 // ParseHeader returns the header of a DatagramData and the bytes between it and the tag.
@@ -150,12 +150,12 @@ func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
 	if len(datagram) < HeaderSize+TagSize || ParseDatagramType(datagram) != DatagramData {
 		return Header{}, nil, false
 	}
-	provider, lane := ParseLane(datagram)
+	provider, space := ParseSequenceSpace(datagram)
 	return Header{
 		IsDeferrable: IsDeferrable(datagram),
 		AckRequest:   AckRequest(datagram[0] & 3),
 		Provider:     provider,
-		Lane:         lane,
+		Space:        space,
 		Session:      binary.BigEndian.Uint32(datagram[SessionOffset:]),
 		Counter:      getUint48(datagram[6:]),
 		SendTime:     Timestamp(binary.BigEndian.Uint32(datagram[12:])),

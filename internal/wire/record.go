@@ -10,7 +10,7 @@ const (
 	// RecordPadding ends the records of a datagram.
 	RecordPadding RecordType = iota
 	// RecordHead holds the start of a record, header included, that continues in the RecordTail
-	// of the lane's next datagram.
+	// of the sequence space's next datagram.
 	RecordHead
 	RecordTail
 	// RecordAck holds an Ack.

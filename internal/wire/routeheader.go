@@ -38,7 +38,7 @@ const (
 	routeEpochOffset    = 3
 	routeFlowOffset     = 11
 	routeKeyOffset      = 15
-	routeLaneOffset     = 16
+	routeSpaceOffset    = 16
 	routeCounterOffset  = 17
 	routeMembersOffset  = 23 // ingress member (4 bits), egress member (4)
 	routeSegmentsOffset = 24
@@ -94,8 +94,8 @@ func (s *Stamp) Encode(buffer []byte) RouteHeader {
 type PayloadID struct {
 	Counter uint64
 	// Key is the low byte of the egress PoP's session index.
-	Key  uint8
-	Lane Lane
+	Key   uint8
+	Space SequenceSpace
 }
 
 // RouteHeader is a view of an encoded route header, so that transit decodes only what it checks.
@@ -110,7 +110,7 @@ func ParseRouteHeader(value []byte) (header RouteHeader, payload []byte, ok bool
 	header = value
 	size := RouteHeaderSize(header.SegmentCount())
 	if len(value) < size || header.Index() == 0 || header.Index() >= header.SegmentCount() ||
-		header.Service() > ServiceExpedited || value[routeLaneOffset] >= LaneCount {
+		header.Service() > ServiceExpedited || value[routeSpaceOffset] >= SpaceCount {
 		return nil, nil, false
 	}
 	for index := range header.SegmentCount() {
@@ -189,12 +189,12 @@ func (h RouteHeader) HasRepeatedPoP() bool {
 
 // PayloadID returns the key and nonce selector of the payload.
 func (h RouteHeader) PayloadID() PayloadID {
-	return PayloadID{Counter: getUint48(h[routeCounterOffset:]), Key: h[routeKeyOffset], Lane: Lane(h[routeLaneOffset])}
+	return PayloadID{Counter: getUint48(h[routeCounterOffset:]), Key: h[routeKeyOffset], Space: SequenceSpace(h[routeSpaceOffset])}
 }
 
 // SetPayloadID stores the key and nonce selector of the payload.
 func (h RouteHeader) SetPayloadID(id PayloadID) {
 	h[routeKeyOffset] = id.Key
-	h[routeLaneOffset] = byte(id.Lane)
+	h[routeSpaceOffset] = byte(id.Space)
 	putUint48(h[routeCounterOffset:], id.Counter)
 }

@@ -38,7 +38,7 @@ func TestTimestampsSubtractAcrossAWrap(t *testing.T) {
 
 func TestRouteHeaderRoundTrip(t *testing.T) {
 	encoded := sampleStamp.Encode(make([]byte, MaxRouteHeaderSize))
-	id := PayloadID{Counter: MaxCounter, Key: 200, Lane: LaneCount - 1}
+	id := PayloadID{Counter: MaxCounter, Key: 200, Space: SpaceCount - 1}
 	encoded.SetPayloadID(id)
 	header, payload, ok := ParseRouteHeader(append(encoded, "payload"...))
 	require.True(t, ok)
@@ -86,7 +86,7 @@ func FuzzParseRecord(f *testing.F) {
 		if header, _, ok := FindRouteHeader(recordType, value); ok {
 			assert.Equal(t, header.SegmentCount(), header.Segments().Len())
 			assert.Less(t, header.Index(), header.SegmentCount())
-			assert.Less(t, int(header.PayloadID().Lane), LaneCount)
+			assert.Less(t, int(header.PayloadID().Space), SpaceCount)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-const sendBatchSize = 3 * udpio.MaxTrainDatagrams
+const sendBatchSize = 3 * udpio.MaxSegmentCount
 
 // delivery is a batch of due datagrams that one worker sends without the shard's mutex. If the host
 // deschedules that worker, only the links of the batch wait.
@@ -121,7 +121,7 @@ func (s *shard) sendDelivery(d *delivery, buffers *workerBuffers) {
 func measureTrain(datagrams []*datagram) int {
 	link, segmentSize := datagrams[0].link, len(datagrams[0].payload)
 	length := 1
-	for length < min(len(datagrams), udpio.MaxTrainDatagrams) && datagrams[length].link == link && !wire.IsDeferrable(datagrams[0].payload) &&
+	for length < min(len(datagrams), udpio.MaxSegmentCount) && datagrams[length].link == link && !wire.IsDeferrable(datagrams[0].payload) &&
 		len(datagrams[length-1].payload) == segmentSize && len(datagrams[length].payload) <= segmentSize {
 		length++
 	}

@@ -87,7 +87,7 @@ func BenchmarkLoad(b *testing.B) {
 		{"light", 120, 4, 4, 200_000, 200, 1},
 		{"full-scale", 120, 4, 10, 600_000, 200, 1},
 		{"peak", 120, 4, 12, 800_000, 200, 1},
-		{"trains", 2, 1, 2, 850_000, 1472, udpio.MaxTrainDatagrams},
+		{"trains", 2, 1, 2, 850_000, 1472, udpio.MaxSegmentCount},
 	} {
 		b.Run(load.name, func(b *testing.B) {
 			for b.Loop() {

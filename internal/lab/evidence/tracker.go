@@ -56,7 +56,7 @@ func newPacketTracker() *packetTracker {
 func (t *packetTracker) hashIdentity(header wire.RouteHeader, payload []byte) uint64 {
 	id := header.PayloadID()
 	return maphash.Comparable(t.seed, [2]uint64{
-		id.Counter<<16 | uint64(id.Key)<<8 | uint64(id.Lane),
+		id.Counter<<16 | uint64(id.Key)<<8 | uint64(id.Space),
 		uint64(header.FlowLabel())<<8 | uint64(header.Copy()),
 	}) ^ maphash.Bytes(t.seed, payload[:min(len(payload), wire.DestinationSize)])
 }

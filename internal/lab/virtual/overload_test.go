@@ -20,7 +20,7 @@ func (b *backbone) restartWithConns(index int, wrapConn func(workerIndex int, co
 }
 
 // slowConn charges its worker for each datagram. Like the sockets, it has one queue for expedited
-// lanes, which is read first, and a bounded one for the others.
+// sequence spaces, which is read first, and a bounded one for the others.
 type slowConn struct {
 	udpio.Conn
 	backlog       []udpio.Message
@@ -37,7 +37,7 @@ func (c *slowConn) Receive(timeout time.Duration) ([]udpio.Message, error) {
 	arrivals, err := c.Conn.Receive(timeout)
 	var batch []udpio.Message
 	for _, message := range arrivals {
-		if header, _, _ := wire.ParseHeader(message.Data); header.Lane.IsExpedited() {
+		if header, _, _ := wire.ParseHeader(message.Data); header.Space.IsExpedited() {
 			batch = append(batch, message)
 		} else if len(c.backlog) < maxBacklog {
 			c.backlog = append(c.backlog, message)
@@ -69,7 +69,7 @@ func TestOverloadedPoPShedsBulkAndKeepsItsPaths(t *testing.T) {
 	})
 }
 
-// Each worker receives only some of a peer's lanes, so the others may still answer its probes.
+// Each worker receives only some of a peer's sequence spaces, so the others may still answer its probes.
 func TestTrafficLeavesAPoPWithOneStuckWorker(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 26, popCount: 5, workerCount: 4}, func(b *backbone) {

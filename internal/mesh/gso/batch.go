@@ -99,7 +99,7 @@ func (b *Batch) FitsLastDatagram(valueSize int) bool {
 
 // HasRoom reports whether BeginRecord may be called. It adds at most two datagrams.
 func (b *Batch) HasRoom(valueSize int) bool {
-	return b.datagramCount+2 <= udpio.MaxTrainDatagrams || b.FitsLastDatagram(valueSize)
+	return b.datagramCount+2 <= udpio.MaxSegmentCount || b.FitsLastDatagram(valueSize)
 }
 
 // Pad extends a batch of one datagram with zeros, to datagramCount datagrams of datagramSize bytes.
@@ -152,7 +152,7 @@ func (b *Batch) FillRecord(value []byte) {
 
 // EndSealedRecord is EndRecord for a wire.RecordRouted. Its payload gets the next ID of space, and
 // Seal encrypts it with keys.
-func (b *Batch) EndSealedRecord(keys *session.Session, space wire.Lane) {
+func (b *Batch) EndSealedRecord(keys *session.Session, space wire.SequenceSpace) {
 	record := b.lastRecord
 	record.payloadKeys = keys
 	wire.RouteHeader(b.buffer[record.start:]).SetPayloadID(keys.NewPayloadID(space))

@@ -200,7 +200,7 @@ func (c *conn) takeArrivals(now time.Time) []udpio.Message {
 			Data: datagram.Data, SegmentSize: max(len(datagram.Data), 1), Remote: datagram.Source,
 			AddressIndex: slices.Index(c.addresses, datagram.Destination), Age: now.Sub(datagram.arrivalTime),
 		}
-		if header, _, _ := wire.ParseHeader(datagram.Data); header.Lane.IsExpedited() {
+		if header, _, _ := wire.ParseHeader(datagram.Data); header.Space.IsExpedited() {
 			expedited = append(expedited, message)
 		} else {
 			others = append(others, message)

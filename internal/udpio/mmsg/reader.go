@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MaxMessageSize is a buffer size that holds any datagram or GRO train.
+// MaxMessageSize is a buffer size that holds any datagram or GRO batch.
 const MaxMessageSize = 1 << 16
 
 // Reader owns the buffers of one batch, which may come from several sockets.

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Message is one datagram, or a train of datagrams between the same two addresses.
+// Message is one datagram, or a GSO batch of datagrams between the same two addresses.
 type Message struct {
 	Data []byte
 	// SegmentSize is the size of each datagram in Data. The last one may be shorter.

@@ -27,7 +27,7 @@ func (w *Writer) Add(socket *Socket, message *Message) {
 		w.failedCount++
 		return
 	}
-	if !message.isTrain() || socket.canSegment.Load() {
+	if !message.isGSOBatch() || socket.canSegment.Load() {
 		w.enqueue(socket, message)
 		return
 	}
@@ -38,14 +38,14 @@ func (w *Writer) Add(socket *Socket, message *Message) {
 }
 
 // Flush sends the queued messages and returns how many have failed since the last Flush. Each
-// datagram of a train that is sent without GSO counts separately.
+// datagram of a GSO batch that is sent without GSO counts separately.
 func (w *Writer) Flush() (failedCount int) {
 	w.sendQueued()
 	failedCount, w.failedCount = w.failedCount, 0
 	return failedCount
 }
 
-func (m *Message) isTrain() bool { return 0 < m.SegmentSize && m.SegmentSize < len(m.Data) }
+func (m *Message) isGSOBatch() bool { return 0 < m.SegmentSize && m.SegmentSize < len(m.Data) }
 
 func (w *Writer) enqueue(socket *Socket, message *Message) {
 	if socket != w.socket || w.queuedCount == writeBatchSize {
@@ -60,7 +60,7 @@ func (w *Writer) enqueue(socket *Socket, message *Message) {
 func (w *Writer) encodeHeader(index int) {
 	message, storage := &w.messages[index], &w.storage[index]
 	control := storage.control[:0]
-	if message.isTrain() {
+	if message.isGSOBatch() {
 		control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(message.SegmentSize))
 	}
 	if message.Local.Is4() {
@@ -87,7 +87,7 @@ func (w *Writer) sendQueued() {
 		sentCount, errno := w.socket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), w.queuedCount-index)
 		switch {
 		case errno == 0:
-		case w.messages[index].isTrain() && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
+		case w.messages[index].isGSOBatch() && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 			// The cause may be the MTU, the device or the IPsec policy of this one route.
 			w.sendUnsegmented(index)
 		default:
