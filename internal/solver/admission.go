@@ -50,18 +50,35 @@ func (s *solution) placeLatencyExcess() {
 		}
 	}
 	for _, p := range s.cappedPlacements {
-		for p.isUnsatisfied() {
-			q := p.newQuery(min(p.flowBps, p.demandBps-p.placedBps), targetUtilization)
-			q.costLimit = p.shortestCost.getNextMultiple(drainedCost)
-			list, _ := search.findRoute(&q)
-			index := p.ensureAllocation(list)
-			if index < 0 {
-				break
+		search.addExcess(p, targetUtilization)
+	}
+	for _, p := range s.cappedPlacements {
+		// A flood would take every link to overflowUtilization, so only a demand that then fits may do that.
+		capped := slices.Clone(p.allocations)
+		if search.addExcess(p, overflowUtilization); p.isUnsatisfied() {
+			for index, a := range p.allocations {
+				s.allocate(p, index, -a.rateBps)
 			}
-			s.allocate(p, index, min(p.demandBps-p.placedBps, max(math.Floor(s.routeSpareBps(&list, targetUtilization)/p.flowBps), 1)*p.flowBps))
+			for index, a := range capped {
+				s.allocate(p, index, a.rateBps)
+			}
 		}
 		for _, a := range p.allocations {
 			s.addLoad(&a.secondCopy, a.rateBps-a.savedBps)
 		}
+	}
+}
+
+// addExcess places what fits under utilization, in whole flows.
+func (s *searcher) addExcess(p *placement, utilization float64) {
+	for p.isUnsatisfied() {
+		q := p.newQuery(min(p.flowBps, p.demandBps-p.placedBps), utilization)
+		q.costLimit = p.shortestCost.getNextMultiple(drainedCost)
+		list, _ := s.findRoute(&q)
+		index := p.ensureAllocation(list)
+		if index < 0 {
+			return
+		}
+		s.allocate(p, index, min(p.demandBps-p.placedBps, max(math.Floor(s.routeSpareBps(&list, utilization)/p.flowBps), 1)*p.flowBps))
 	}
 }

@@ -13,8 +13,10 @@ const (
 	growthMargin = 0.033
 	// idleCapacityFraction lets a bulk flow start on an idle pair at a full bottleneck.
 	idleCapacityFraction = 0.03
-	// A demand below nearlyIdleFraction of its route's capacity has the headroom of an idle pair.
+	// A demand below nearlyIdleFraction of its route's capacity, and below maxNearlyIdleBps, has the
+	// headroom of an idle pair, for which nothing is reserved.
 	nearlyIdleFraction = 0.01
+	maxNearlyIdleBps   = 500e3
 
 	// A limit is set to newHeadroomFraction of the headroom, and stays while it is between
 	// minHeadroomFraction and all of it. Otherwise any change of load would rewrite every entry
@@ -24,7 +26,7 @@ const (
 )
 
 func (n *network) isNearlyIdle(p *placement) bool {
-	return p.demandBps < nearlyIdleFraction*n.routeCapacityBps(&p.shortest)
+	return p.demandBps < min(nearlyIdleFraction*n.routeCapacityBps(&p.shortest), maxNearlyIdleBps)
 }
 
 // appendIdleRoutes adds the other direct paths that have spare capacity. TCP connections that start

@@ -27,13 +27,14 @@ const (
 	improvementPassesPerRound = 16
 )
 
-// placeLatencyClass reports whether some flows fit nowhere. An overflow can take a link past
-// evictionUtilization, and the flows that the next solve would evict for that move in this one.
-func (s *searcher) placeLatencyClass(class Class, placements []*placement) (isOverloaded bool) {
+// placeLatencyClass reports whether some flows exceed targetUtilization, and whether some fit nowhere. An
+// overflow can take a link past evictionUtilization,
+// and the flows that the next solve would evict for that move in this one.
+func (s *searcher) placeLatencyClass(class Class, placements []*placement) (hasOverflow, isOverloaded bool) {
 	for round := 1; ; round++ {
-		hasOverflow, isOverloaded := s.runLatencyRound(class, placements)
+		hasOverflow, isOverloaded = s.runLatencyRound(class, placements)
 		if !hasOverflow || round == countRounds(placements) || !slices.ContainsFunc(placements, (*placement).hasMovedFlows) {
-			return isOverloaded
+			return hasOverflow || round > 1, isOverloaded
 		}
 		for _, p := range placements {
 			p.allocations = slices.DeleteFunc(p.allocations, allocation.isUnused)

@@ -109,7 +109,10 @@ func checkStretch(t *testing.T, input solver.Input, plan *solver.Plan) {
 				requireStretch(t, solvertest.SumDelays(input.Topology, planned.Segments), latencyLoad.computeBestDelay(int(ingress-1), int(demand.Egress-1), flowBps))
 				latencyLoad.addLoad(planned.Segments, flowBps)
 			}
-			require.InDelta(t, demand.RateBps, plannedBps, 1000, "a latency demand is placed in full")
+			require.Less(t, plannedBps, demand.RateBps+1000)
+			if missingBps := demand.RateBps - plannedBps; missingBps > 1000 {
+				require.Less(t, latencyLoad.computeSpareRate(int(ingress-1), int(demand.Egress-1), 0.97), missingBps, "a latency demand that fits is placed in full")
+			}
 		}
 	}
 	for _, entry := range plan.Tables[1].Entries {
@@ -129,10 +132,10 @@ func checkBulkLimit(t *testing.T, input solver.Input, plan *solver.Plan) {
 	})
 	var bulkRoutes []route.Route
 	for ingress, demands := range input.Demands {
-		maxIdleBps := 0.0 // A nearly idle demand has under 1% of its route's capacity.
+		maxIdleBps := 0.0 // A nearly idle demand has under 1% of its route's capacity, and under 500 kbit/s.
 		solvertest.VisitPaths(input.Topology, func(from, _, _ int, path *solver.Path) {
 			if from == int(ingress-1) {
-				maxIdleBps = max(maxIdleBps, path.CapacityBps/100)
+				maxIdleBps = min(max(maxIdleBps, path.CapacityBps/100), 500e3)
 			}
 		})
 		for _, demand := range demands {
@@ -222,7 +225,7 @@ var (
 // regressionSeeds have each violated a property.
 var regressionSeeds = []uint64{
 	54, 240, 1418, 1597, 1617, 1821, 3462, 3655, 3902, 4041, 4466, 5449, 7252, 10387, 17799, 23394, 23591, 26873,
-	113389, 114394, 114600, 114974, 115725, 116936, 125301, 131598,
+	113389, 114394, 114600, 114974, 115725, 116936, 125301, 131598, 201644, 208003, 223643, 225039,
 }
 
 func TestPropertiesOnRandomTopologies(t *testing.T) {

@@ -4,6 +4,7 @@ package solver
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -58,18 +59,41 @@ type solution struct {
 	withoutBulk *network
 	// bulkRouteCounts is indexed like resources.
 	bulkRouteCounts []int32
+	// hasOverflow is set if a latency class has not fitted under targetUtilization.
+	hasOverflow bool
 }
 
 // Solve places all demands, in order of class priority, and gives every connected pair of PoPs
 // routes and backups for every class.
 func Solve(input Input) *Plan {
+	s := placeDemands(input)
+	plan := s.buildPlan()
+	// In an overflow, the order of the published routes decides which flows are evicted, and capped routes
+	// may let the whole demand fit. Those moves belong in this epoch, not in the next.
+	for round := 1; s.hasOverflow && round < countRounds(s.placements); round++ {
+		previous := make(map[wire.PoPID]*route.Table, s.popCount)
+		maps.Copy(previous, input.Previous) // A headless PoP gets no new table.
+		maps.Copy(previous, plan.Tables)
+		input.Previous = previous
+		s = placeDemands(input)
+		next := s.buildPlan()
+		if maps.EqualFunc(plan.Tables, next.Tables, (*route.Table).HasSameRoutes) {
+			break
+		}
+		plan = next
+	}
+	return plan
+}
+
+func placeDemands(input Input) *solution {
 	s := newSolution(input)
 	if isOverloaded := s.placeClasses(); isOverloaded {
 		s = newSolution(input)
 		s.limitLatencyDemands()
 		s.placeClasses()
+		s.hasOverflow = true
 	}
-	return s.buildPlan()
+	return s
 }
 
 func newSolution(input Input) *solution {
@@ -216,7 +240,9 @@ func (s *solution) placeClass(class Class) (isOverloaded bool) {
 	if class.IsBulk {
 		search.placeBulkClass(placements)
 	} else {
-		isOverloaded = search.placeLatencyClass(class, placements)
+		var hasOverflow bool
+		hasOverflow, isOverloaded = search.placeLatencyClass(class, placements)
+		s.hasOverflow = s.hasOverflow || hasOverflow
 	}
 	for _, p := range placements {
 		if p.excessBps == 0 || class.HasTwoCopies { // The excess may return to its routes.
