@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/tun"
@@ -135,5 +136,5 @@ func (n *Node) Run(ctx context.Context) error {
 // IsReady reports whether the edge has a working session with a PoP that is ready.
 func (n *Node) IsReady() bool {
 	active := n.active.Load()
-	return !n.role.isStopping.Load() && active != nil && active.isReady.Load() && active.getPeer().Selection().Quality() > link.Down
+	return !n.role.isStopping.Load() && active != nil && active.isReady.Load() && active.getPeer().Selection().State() > health.Down
 }

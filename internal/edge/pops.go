@@ -6,6 +6,7 @@ import (
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/mesh"
@@ -56,11 +57,11 @@ func (p *popLink) getPeer() *mesh.Peer { return p.peers.GetBestPeer() }
 
 // computeScore ranks the PoP. Greater is better.
 func (p *popLink) computeScore() int {
-	quality, score := p.getPeer().Selection().Quality(), 0
+	quality, score := p.getPeer().Selection().State(), 0
 	for _, criterion := range [...]bool{
-		quality > link.Suspect,
+		quality > health.Suspect,
 		p.isReady.Load(),
-		quality > link.Lossy,
+		quality > health.Lossy,
 		p.retireAt == link.Never,
 		!p.isDrained,
 		!p.getPeer().Selection().IsPeerRecovering(),
@@ -78,7 +79,7 @@ func (p *popLink) computeScore() int {
 func (r *receiver) confirmSwitch(best *popLink) *popLink {
 	active := r.node.active.Load()
 	if active == best || !slices.Contains(r.pops, active) || best.statusAt == r.Now() ||
-		!active.isReady.Load() || active.getPeer().Selection().Quality() <= link.Lossy {
+		!active.isReady.Load() || active.getPeer().Selection().State() <= health.Lossy {
 		r.unconfirmed = nil
 		return best
 	}

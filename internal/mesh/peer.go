@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/shaper"
@@ -92,7 +93,7 @@ type Peer struct {
 	name          string
 	isLocal       bool
 	addresses     [wire.MaxProviders]Address
-	qualities     [wire.MaxProviders]link.Quality
+	qualities     [wire.MaxProviders]health.State
 	initiation    initiation
 	keyCopy       keyCopy
 	nextKeyID     uint8

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
@@ -208,7 +209,7 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 		return
 	}
 	p.node.rekeyCount.Add(1)
-	if p.Selection().Quality() == link.Down {
+	if p.Selection().State() == health.Down {
 		p.link.CheckPaths()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/wire"
@@ -33,7 +34,7 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	var pathStates pathStates
 	for _, path := range measurements {
 		pathStates[path.Provider] = convertPathState(path.Quality)
-		if path.Quality > link.Lossy {
+		if path.Quality > health.Lossy {
 			changed.isReachable, changed.link.RoundTrip = true, min(changed.link.RoundTrip, path.RoundTrip)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 )
@@ -60,7 +61,7 @@ func (n *Node) takeHeartbeatSite(maxRoundTrip time.Duration) *mesh.Peer {
 		return nil
 	}
 	isUnsuitable := func(path link.Measurement) bool {
-		return !n.mesh.Monitor.IsPortDown(path.Provider) && (path.Quality <= link.Lossy || path.RoundTrip > maxRoundTrip)
+		return !n.mesh.Monitor.IsPortDown(path.Provider) && (path.Quality <= health.Lossy || path.RoundTrip > maxRoundTrip)
 	}
 	waiting := &n.heartbeats.waitingSites
 	for range 2 { // the rest of this round, and the next

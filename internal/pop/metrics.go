@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(sitesMetric, prometheus.GaugeValue, float64(len(n.listConnectedSites())))
 	metrics <- prometheus.MustNewConstMetric(copiesMetric, prometheus.GaugeValue, float64(len(n.getCopiedNodes())))
 
-	var pathCounts [wire.MaxProviders][link.Healthy + 1]float64
+	var pathCounts [wire.MaxProviders][health.Healthy + 1]float64
 	config := n.snapshot.Load()
 	for peer := range config.allLinks {
 		measurements, _ := peer.peer.AppendMeasurements(nil)
@@ -77,7 +77,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, float64(port.sent), name, "sent")
 		metrics <- prometheus.MustNewConstMetric(portBytesMetric, prometheus.CounterValue, float64(port.received), name, "received")
 		for quality, count := range pathCounts[provider] {
-			metrics <- prometheus.MustNewConstMetric(pathsMetric, prometheus.GaugeValue, count, name, link.Quality(quality).String())
+			metrics <- prometheus.MustNewConstMetric(pathsMetric, prometheus.GaugeValue, count, name, health.State(quality).String())
 		}
 	}
 }

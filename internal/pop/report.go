@@ -9,6 +9,7 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/capacity"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -64,11 +65,11 @@ type reportedDelay struct {
 
 type pathStates [wire.MaxProviders]controlv1.PathState
 
-func convertPathState(quality link.Quality) controlv1.PathState {
+func convertPathState(quality health.State) controlv1.PathState {
 	switch {
-	case quality <= link.Suspect:
+	case quality <= health.Suspect:
 		return controlv1.PathState_PATH_STATE_DOWN
-	case quality <= link.Recovering:
+	case quality <= health.Recovering:
 		return controlv1.PathState_PATH_STATE_DEGRADED
 	}
 	return controlv1.PathState_PATH_STATE_UP
@@ -206,7 +207,7 @@ func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, r
 			last.bootID, last.rawDelay = bootID, path.RawDelay
 		}
 		l.pop.appendPath(report.Paths, bootID, state, path)
-		if last.loss.Update(now, path.OutboundCounts, path.Quality == link.Lossy); path.Quality == link.Lossy {
+		if last.loss.Update(now, path.OutboundCounts, path.Quality == health.Lossy); path.Quality == health.Lossy {
 			report.LossyPaths = append(report.LossyPaths, &controlv1.LossyPath{
 				Peer: uint32(l.pop.id), Provider: uint32(path.Provider), LossRatio: float32(last.loss.GetRatio()), IsPresumed: !last.loss.HasLoss(),
 			})

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/wire"
@@ -31,18 +31,18 @@ type attachedSite struct {
 }
 
 // getQuality returns the quality of the access link. s may be nil.
-func (s *attachedSite) getQuality() link.Quality {
+func (s *attachedSite) getQuality() health.State {
 	if s == nil {
-		return link.Down
+		return health.Down
 	}
 	if s.tunnel != nil {
 		return s.tunnel.GetQuality()
 	}
 	selection := s.getPeer().Selection()
-	if selection.Quality() == link.Recovering && !selection.IsPeerRecovering() {
-		return link.Avoided
+	if selection.State() == health.Recovering && !selection.IsPeerRecovering() {
+		return health.Avoided
 	}
-	return selection.Quality()
+	return selection.State()
 }
 
 // siteTable finds an attached site without a lock. Writers hold Node.configMutex.

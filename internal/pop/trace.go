@@ -9,7 +9,6 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -175,7 +174,7 @@ func (t *trace) addRoute(probes []*traceProbe) {
 	case !egress.isAnswered:
 		t.setOutcome(vasterlinev1.TraceResponse_BROKEN_HOP, "no probe returned from beyond pop %s; the next is pop %s",
 			probes[lastAnsweredIndex].popName, probes[lastAnsweredIndex+1].popName)
-	case link.Quality(egress.next.Quality) <= link.Suspect:
+	case health.State(egress.next.Quality) <= health.Suspect:
 		t.setOutcome(vasterlinev1.TraceResponse_SITE_UNREACHABLE, "site %s has no working session with pop %s", t.DestinationSite, egress.popName)
 	case len(probes) == 1:
 		t.setOutcome(vasterlinev1.TraceResponse_DELIVERED, "both sites are at pop %s, so the flow does not cross the backbone", t.Ingress)
@@ -185,7 +184,7 @@ func (t *trace) addRoute(probes []*traceProbe) {
 }
 
 func (t *trace) buildHop(from, to string, path wire.TracedPath) *vasterlinev1.TraceHop {
-	hop := &vasterlinev1.TraceHop{From: from, To: to, State: min(link.Quality(path.Quality), link.Healthy).String()}
+	hop := &vasterlinev1.TraceHop{From: from, To: to, State: min(health.State(path.Quality), health.Healthy).String()}
 	if path.Provider < wire.MaxProviders {
 		hop.Provider = t.config.providerNames[path.Provider]
 	}

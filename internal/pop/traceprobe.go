@@ -133,12 +133,12 @@ func (w *worker) describeNextPath(probe wire.TraceProbe, copyNumber uint8) wire.
 }
 
 func describeSelection(selection link.Selection, preferred wire.ProviderID, copyNumber uint8) wire.TracedPath {
-	return wire.TracedPath{Provider: selection.SelectProvider(preferred, copyNumber), Quality: uint8(selection.Quality())}
+	return wire.TracedPath{Provider: selection.SelectProvider(preferred, copyNumber), Quality: uint8(selection.State())}
 }
 
 // describeAccessPath accepts a nil site.
 func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.TracedPath {
-	if site.getQuality() == link.Down {
+	if site.getQuality() == health.Down {
 		return wire.TracedPath{Provider: wire.AnyProvider}
 	}
 	if site.tunnel != nil {

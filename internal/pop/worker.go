@@ -6,6 +6,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/member"
@@ -114,7 +115,7 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 		site.rankUplinks()
 		w.announceRoles(site)
 		w.node.tracker.AdvanceGeneration()
-		if site.getQuality() == link.Down {
+		if site.getQuality() == health.Down {
 			w.announceSiteFailure(site)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
 
-	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
 )
 
@@ -34,7 +34,7 @@ func (d packetDevice) Read(buffers [][]byte, sizes []int, offset int) (int, erro
 }
 
 func (d packetDevice) Write(buffers [][]byte, offset int) (int, error) {
-	d.tunnel.quality.Store(uint32(link.Healthy))
+	d.tunnel.quality.Store(uint32(health.Healthy))
 	for _, buffer := range buffers {
 		d.tunnel.site.HandlePacket(bytes.Clone(buffer[offset:]))
 	}

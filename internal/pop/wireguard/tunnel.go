@@ -14,7 +14,7 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 
 	"vasterline.dev/vasterline/internal/drop"
-	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/session"
 )
 
@@ -52,7 +52,7 @@ type Tunnel struct {
 	// datagrams come from the router, and packets go to it.
 	datagrams chan datagram
 	packets   chan []byte
-	quality   atomic.Uint32 // link.Quality
+	quality   atomic.Uint32 // health.State
 	// localIndex is the port that the router used, as of the last datagram sent to it.
 	localIndex atomic.Int32
 
@@ -88,7 +88,7 @@ func (t *Tunnel) SendPacket(packet []byte) drop.Reason {
 }
 
 // GetQuality grades the tunnel by the age of the router's last authentic datagram.
-func (t *Tunnel) GetQuality() link.Quality { return link.Quality(t.quality.Load()) }
+func (t *Tunnel) GetQuality() health.State { return health.State(t.quality.Load()) }
 
 // GetLocalIndex returns the index of the port that the router uses.
 func (t *Tunnel) GetLocalIndex() int { return int(t.localIndex.Load()) }
@@ -115,13 +115,13 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 			switch silence := time.Since(lastReceiveTime); {
 			case match != nil && match[1] != receivedBytes:
 				lastReceiveTime, receivedBytes = time.Now(), match[1]
-				t.quality.Store(uint32(link.Healthy))
+				t.quality.Store(uint32(health.Healthy))
 			case silence > idleTimeout:
 				t.site.HandleIdleRouter()
 			case silence > 3*maxSilence:
-				t.quality.Store(uint32(link.Down))
+				t.quality.Store(uint32(health.Down))
 			case silence > maxSilence:
-				t.quality.CompareAndSwap(uint32(link.Healthy), uint32(link.Lossy))
+				t.quality.CompareAndSwap(uint32(health.Healthy), uint32(health.Lossy))
 			}
 		}
 	}
