@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxQueueSize holds about 60 ms of what one worker hands to another at full load.
-	maxQueueSize = 2 << 20
+	// maxQueueSize is that of a socket, because one heavy flow may fill either.
+	maxQueueSize = 8 << 20
 	// maxItemsPerTurn of each queue keep the backlog of a stall from delaying expedited packets. It must exceed
 	// what a producer adds in a turn, or one heavy flow overflows its queue while the owner has time to spare.
 	maxItemsPerTurn = 1024

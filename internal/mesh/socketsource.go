@@ -57,9 +57,12 @@ func (s *socketSource) ReadBatch(bufferIndex int, mayWait bool) (_ pipeline.Batc
 
 func (s *socketSource) receiveMessages(mayWait bool) ([]udpio.Message, error) {
 	w := s.worker
+	if !mayWait { // Another pipeline goroutine may be using the worker.
+		return w.conn.Receive(0)
+	}
 	timeout := s.wakeAt - w.node.Now()
 	switch {
-	case !mayWait || timeout <= 0 || len(w.duePeers) > 0:
+	case timeout <= 0 || len(w.duePeers) > 0:
 	case s.pacer != nil && w.load.isBusy.Load():
 		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval, w.load.maySleep())
 	default:
