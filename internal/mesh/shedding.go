@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// An overloaded node drops packets that have queued for this long since their last hop, wherever
+	// A busy node drops packets that have queued for maxQueueingDelay since their last hop, wherever
 	// that was. Forwarding them would keep the queues of all later hops full (journal/congestion-collapse.md).
-	// A shared queue then settles at the lower limit, at which no call loses a packet.
-	maxOrdinaryDelay, maxExpeditedDelay = 150 * time.Millisecond, 500 * time.Millisecond
+	maxQueueingDelay = 500 * time.Millisecond
 	// A delayFloor rises by one part in floorRiseDivisor of the time, to follow a path that has become longer.
 	floorRiseDivisor = 50
 	// floorResolution keeps workers from writing a delayFloor for each datagram.
@@ -36,7 +35,7 @@ func (f *delayFloor) measureQueueingDelay(now, sendTime wire.Timestamp) time.Dur
 // shouldShed reports whether to drop the packets and messages of a datagram. Its acknowledgements still count.
 func (w *Worker) shouldShed(received *peerSession, header wire.Header) bool {
 	delay := received.delayFloors[header.Provider].measureQueueingDelay(wire.NewTimestamp(w.now), header.SendTime)
-	if delay <= maxOrdinaryDelay || delay <= maxExpeditedDelay && header.Space.IsExpedited() || !w.node.Monitor.Scheduler.IsOverloaded(w.now) {
+	if delay <= maxQueueingDelay || !w.node.Monitor.Scheduler.IsBusy(w.now) {
 		return false
 	}
 	w.node.Monitor.RecordOverflow(w.now) // Such a queue also drops datagrams, and that says nothing about one path.

@@ -9,11 +9,15 @@ import (
 
 const (
 	// A node is late while a timer or an expedited datagram has waited for over toleratedDelay.
-	toleratedDelay = 15 * time.Millisecond
+	toleratedDelay = 25 * time.Millisecond
 	// loadTimeConstant is that of the moving average of the time spent late.
 	loadTimeConstant = 2 * time.Second
-	// Up to toleratedLoad of the time, late is what occasional stalls make a node.
-	toleratedLoad = 0.2
+	// Up to toleratedLoad of the time, late is what occasional stalls make a node. Above it, the
+	// node is busy and measures less.
+	toleratedLoad = 0.25
+	// Only above starvedLoad does it slow failure detection too. The surge after a provider's outage
+	// makes a busy node late for a second, just when detection matters, and must stay below this.
+	starvedLoad = 0.55
 	// One stall counts for at most maxCountedStall, which keeps it under toleratedLoad.
 	maxCountedStall = 400 * time.Millisecond
 	minRateShare    = 0.1
@@ -48,16 +52,29 @@ func (s *Scheduler) RecordDelay(now, delay time.Duration) {
 	e.toleratedAt.Store(int64(e.updatedAt) + int64(math.Log(e.load/toleratedLoad)*float64(loadTimeConstant)))
 }
 
-// getRateShare returns the factor on the node's ceilings: (toleratedLoad / load)², from minRateShare to 1.
-func (e *loadEstimator) getRateShare(now time.Duration) float64 {
+// getShare returns (threshold / load) to the power of exponent, from minRateShare to 1.
+func (e *loadEstimator) getShare(now time.Duration, threshold, exponent float64) float64 {
 	remaining := time.Duration(e.toleratedAt.Load()) - now
 	if remaining <= 0 {
 		return 1
 	}
-	return max(computeDecay(2*remaining), minRateShare)
+	return min(max(math.Pow(threshold/toleratedLoad*computeDecay(remaining), exponent), minRateShare), 1)
+}
+
+// getRateShare returns the factor on the node's ceilings.
+func (e *loadEstimator) getRateShare(now time.Duration) float64 {
+	return e.getShare(now, starvedLoad, 5)
+}
+
+// getMeasurementShare returns the further factor on the rate of measurements.
+func (e *loadEstimator) getMeasurementShare(now time.Duration) float64 {
+	return e.getShare(now, toleratedLoad, 3)
+}
+
+// IsBusy reports whether the node is late for more of the time than stalls explain.
+func (s *Scheduler) IsBusy(now time.Duration) bool {
+	return time.Duration(s.load.toleratedAt.Load()) > now
 }
 
 // IsOverloaded reports whether the node's ceilings are under half of their usual value.
-func (s *Scheduler) IsOverloaded(now time.Duration) bool {
-	return float64(time.Duration(s.load.toleratedAt.Load())-now) > math.Ln2/2*float64(loadTimeConstant)
-}
+func (s *Scheduler) IsOverloaded(now time.Duration) bool { return s.load.getRateShare(now) < 0.5 }

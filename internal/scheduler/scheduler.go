@@ -9,7 +9,6 @@
 package scheduler
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +18,10 @@ import (
 const (
 	// BaseRate is the ceiling of a node without peers. Each peer adds the sendRate of its PeerClass.
 	BaseRate = 1000
-	// MaxReceiveRate bounds the sum of a node's grants.
+	// MaxReceiveRate bounds the sum of a node's grants, before those under minGrant are raised to it.
 	MaxReceiveRate = 32000
+	// The burst of minGrant covers the check of one failure.
+	minGrant = 4
 	// LivenessRate is guaranteed to each peer at priority Liveness.
 	LivenessRate = 4
 )
@@ -86,8 +87,8 @@ func (s *Scheduler) GetRate(now time.Duration) float64 {
 
 // GetGrant returns the rate at which the peer of account may send to this node. It is at least 1.
 func (s *Scheduler) GetGrant(now time.Duration, account *Account) int {
-	share := s.load.getRateShare(now) * MaxReceiveRate / float64(max(s.maxGrantTotal.Load(), MaxReceiveRate))
-	return int(math.Max(share*float64(classRates[account.class.Load()].maxGrant), 1))
+	grant := classRates[account.class.Load()].maxGrant * MaxReceiveRate / max(s.maxGrantTotal.Load(), MaxReceiveRate)
+	return int(max(s.load.getRateShare(now)*float64(max(grant, minGrant)), 1))
 }
 
 // Admit reports whether the datagrams of request may leave for the peer of account now, and charges them if so.
@@ -102,6 +103,9 @@ func (s *Scheduler) Admit(now time.Duration, account *Account, request Request) 
 
 func (s *Scheduler) spendTokens(now time.Duration, account *Account, request Request) bool {
 	share, cost, rate, grant := request.getBurstShare(), request.getCost(), s.GetRate(now), float64(account.grant.Load())
+	if request.Priority <= Measurement {
+		cost /= s.load.getMeasurementShare(now)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	account.granted.raiseRate(now, grant)

@@ -78,6 +78,12 @@ func TestStarvationLowersTheCeilingsAndStallsDoNot(t *testing.T) {
 		s.RecordDelay(now, 300*time.Millisecond) // A second worker has the same stall.
 		require.Equal(t, usualRate, s.GetRate(now))
 	}
+	for range 4 {
+		now += 300 * time.Millisecond
+		s.RecordDelay(now, 300*time.Millisecond)
+	}
+	require.True(t, s.IsBusy(now))
+	require.Equal(t, usualRate, s.GetRate(now), "after a surge of 1.2 s")
 	for range 20 {
 		now += 300 * time.Millisecond
 		s.RecordDelay(now, 300*time.Millisecond)
