@@ -210,13 +210,16 @@ func (n *Node) RecordSend(now time.Duration, peer *Peer, provider wire.ProviderI
 	if sent.hasGrant(now) {
 		sent.grant.addBytes(now, wireBytes)
 	}
+	if sent.isThrottled(now) {
+		sent.throttle.addBytes(now, wireBytes)
+	}
 	const bytesPerOffset = 2500 // The records then add at most 0.25% to the load.
 	if now-time.Duration(sent.offsetSentAt.Load()) < binWidth/2 || paddingBytes <= 0 && sent.sentBytes.Load() < sent.offsetDueBytes.Load() {
 		return 0, false
 	}
 	sent.offsetSentAt.Store(int64(now))
 	sent.offsetDueBytes.Store(sent.sentBytes.Load() + bytesPerOffset)
-	return uint32(port.sentBytes.Add(wire.RecordHeaderSize+wire.PortOffsetSize) + port.paddedBytes.Load() + port.foreign.countBytes(now, paddingBytes > 0)), true
+	return uint32(port.sentBytes.Add(wire.RecordHeaderSize+wire.PortOffsetSize) + port.paddedBytes.Load() + port.foreign.countBytes(now, paddingBytes > 0 && n.isOwnTestTime(now))), true
 }
 
 // AdmitsBulk reports whether the path to peer and its port are under the utilization limit. The
@@ -237,6 +240,9 @@ func (n *Node) AdmitsPacket(now time.Duration, peer *Peer, provider wire.Provide
 func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
 	sent := &peer.paths[provider].outbound
 	excess := max(sent.policer.getExcess(now), n.ports[provider].outbound.policer.getExcess(now))
+	if sent.isThrottled(now) {
+		excess = max(excess, sent.throttle.getExcess(now))
+	}
 	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasGrant(now) {
 		return max(excess, sent.grant.getExcess(now))
 	}

@@ -43,6 +43,8 @@ type estimate struct {
 	version uint32
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
+	// smallCutAt is the last confirmed queue that was too close to the declared capacity for an estimate.
+	smallCutAt time.Duration
 }
 
 func (e *estimate) isReduced() bool { return e.measuredBps > 0 }
@@ -91,9 +93,22 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	if isAccepted {
 		e.candidate = queue
 		e.setCapacity(queue)
+		if !e.isReduced() && queue.rateBps < e.declaredBps*(1-tolerance*3/4) {
+			e.smallCutAt = queue.measuredAt
+		}
 	} else if !isRepeated && (queue.rateBps > previous.rateBps || age > 2*minConfirmationAge) {
 		e.candidate = queue // Noise resembles a queue at the rate of the load, which must not displace that of a test.
 	}
+}
+
+// getSmallCutSlack returns the fraction of the capacity that bulk leaves for a cut above maxCutFactor. It
+// outlasts a single bound that is too high.
+func (e *estimate) getSmallCutSlack(now time.Duration) float64 {
+	const slack, duration = 0.03, 8 * testPeriod
+	if e.smallCutAt > 0 && now-e.smallCutAt < duration {
+		return slack
+	}
+	return 0
 }
 
 // isRefutedBy is false of a bound that may be from before the cut.
@@ -101,9 +116,12 @@ func (m measurement) isRefutedBy(bound measurement) bool {
 	return bound.measuredAt > m.measuredAt && bound.rateBps > m.rateBps*(1+2*tolerance)
 }
 
-// recordBound raises the estimate.
-func (e *estimate) recordBound(bound measurement) {
-	if e.candidate.isRefutedBy(bound) {
+// recordBound raises the estimate. The bound may be too high by relativeError. The slack of a reduced
+// link covers half of that, and nothing does once the cut has ended.
+func (e *estimate) recordBound(bound measurement, relativeError float64) {
+	certain := measurement{bound.rateBps * (1 - relativeError), bound.measuredAt}
+	bound.rateBps *= 1 - relativeError/2
+	if e.candidate.isRefutedBy(certain) {
 		e.candidate = measurement{}
 	}
 	// No bound is far above an estimate that is close to the declared capacity.
@@ -111,7 +129,7 @@ func (e *estimate) recordBound(bound measurement) {
 	if !e.isReduced() || !current.isRefutedBy(bound) {
 		return
 	}
-	if bound.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
+	if bound.rateBps = min(bound.rateBps, e.declaredBps*healthyFactor); certain.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
 		bound.rateBps = e.declaredBps
 	}
 	e.setCapacity(bound)

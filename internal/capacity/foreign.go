@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -13,6 +14,8 @@ const maxPaddingGap = 12 * time.Millisecond
 // part's delays measure the whole link. The zero value adds nothing.
 type foreignTraffic struct {
 	loadBps float64
+	// These decay by half in lossHalfLife, because a burst shows all of its loss in one sample.
+	receivedCount, missingCount float64
 	// These are send times.
 	countedUntil, paddedAt time.Duration
 }
@@ -31,8 +34,13 @@ func (f *foreignTraffic) takeBytes(sentAt time.Duration, isPadding bool) float64
 
 // extendSample returns s with the foreign bytes since the previous sample, which have had the same loss.
 func (f *foreignTraffic) extendSample(s sample, isPadding bool) sample {
+	const lossHalfLife = 15 * time.Millisecond
+	elapsed := max(s.arrivedAt-s.delay-f.countedUntil, 0)
 	if byteCount := f.takeBytes(s.arrivedAt-s.delay, isPadding); f.loadBps > 0 {
-		s.wireBytes += int(byteCount) * s.datagramCount / (s.datagramCount + max(s.missingCount, 0))
+		decay := math.Exp2(-elapsed.Seconds() / lossHalfLife.Seconds())
+		f.receivedCount, f.missingCount = f.receivedCount*decay+float64(s.datagramCount), f.missingCount*decay+float64(max(s.missingCount, 0))
+		s.wireBytes += int(byteCount * f.receivedCount / (f.receivedCount + f.missingCount))
+		s.hasForeignBytes = true
 		s.isUncertain = s.missingCount > 0 || s.delay > 2*overflowDelay
 	}
 	return s

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
@@ -15,13 +16,21 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 		output.addFeedback(share.path, wire.LoadFeedback{
 			Kind: kind, PathKbps: toKbps(share.inbound.grantBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
 		})
-		share.inbound.wasTested = false
 	}
-	// An idle path that has an estimate of its own is tested too, and must not overflow a reduced port.
+	if !port.estimate.isReduced() {
+		return
+	}
+	// An idle path that has an estimate of its own is tested too, and must not overflow a reduced port. Nor
+	// must the flows that move to an idle link of a shared one.
+	spareKbps := toKbps(max(port.getCapacity()-port.load.getRate(), 0) / 2)
+	idleGrant := wire.LoadFeedback{Kind: wire.FeedbackGrant, PathKbps: spareKbps, MaxPaddingKbps: spareKbps}
+	if port.isDivided() {
+		idleGrant = wire.LoadFeedback{Kind: kind, PathKbps: spareKbps / 4, MaxPaddingKbps: spareKbps / 2}
+	}
 	for _, peer := range n.peers {
-		if received := &peer.paths[provider]; received.inbound.wasTested && port.estimate.isReduced() {
-			spareKbps := toKbps(max(port.getCapacity()-port.load.getRate(), 0) / 2)
-			output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackGrant, PathKbps: spareKbps, MaxPaddingKbps: spareKbps})
+		received := &peer.paths[provider]
+		if (received.inbound.wasTested || port.isDivided()) && !slices.ContainsFunc(shares, func(share testShare) bool { return share.path == received }) {
+			output.addFeedback(received, idleGrant)
 		}
 	}
 }

@@ -43,6 +43,7 @@ type inboundPath struct {
 	load     loadMeter
 	grantBps float64
 	base     baseDelay
+	standing standingQueue
 	// senderPort has this path's arrival times, and all bytes that left the sender's port meanwhile.
 	senderPort arrivalLog
 	portOffset uint32
@@ -64,6 +65,8 @@ type inboundPort struct {
 	resource
 	delayedPaths []*path
 	previous     peerSample
+	// Until overflowEnd, the port explains the standing queues of its paths.
+	overflowEnd time.Duration
 }
 
 type peerSample struct {
@@ -118,7 +121,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	lastHeardAt := state.base.GetWindowEnd()
 	hasFallen, isReset := state.base.addSample(arrivedAt, rawDelay)
 	if isReset {
-		state.senderPort = nil
+		state.senderPort, state.standing = nil, standingQueue{}
 		state.backup.startRestore(arrivedAt, lastHeardAt)
 		received.restoreBackup(arrivedAt, &output)
 	}
@@ -126,6 +129,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 		state.congestedUntil = arrivedAt + congestionDuration
 		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
 	}
+	state.standing.addSample(reception, rawDelay)
 	s := sample{
 		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.GetRawDelay()),
 		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: reception.MissingCount,
@@ -195,6 +199,9 @@ func (p *inboundPort) compareDelay(peer *Peer, s *sample) sharing {
 func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 	if fit := p.arrivals.fitPeak(p.takePeak(now)); fit.isQueue && fit.isPortQueue() && (fit.isOverflow || fit.rateBps > minCapacityBps) {
 		p.recordQueue(measurement{fit.rateBps, fit.getStart()}, fit.isOverflow)
+		if fit.isOverflow {
+			p.overflowEnd = now + exchangeDuration
+		}
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
 		state := &received.inbound
@@ -251,6 +258,7 @@ func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
 func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
 	port.measureOwnLoad(elapsed, port.receivedBytes, port.paddedBytes)
+	port.delivery = n.sumInboundDelivery(now, provider)
 	n.combineParts(now, resourceKey{provider: uint32(provider), isInbound: true}, output, &port.resource)
 	if port.isTested {
 		port.recordBound(port.arrivals.selectBins(start, now).computeBound())

@@ -41,6 +41,16 @@ func estimateWireBytes(byteCount int) int {
 	return byteCount + overhead*(1+byteCount/wire.UnderlayMTU)
 }
 
+// isOwnTestTime reports whether all members pad for the tests of their ports at now. Padding at another
+// time is on the paths of one peer.
+func (n *Node) isOwnTestTime(now time.Duration) bool {
+	return getTestPhase(wire.NewTimestamp(now)+wire.Timestamp(n.clockOffset.Load())) < testDuration
+}
+
+func getTestPhase(clock wire.Timestamp) time.Duration {
+	return time.Duration(clock) * time.Microsecond % testPeriod
+}
+
 // testShare is one path's part in the test of a port.
 type testShare struct {
 	*path
@@ -81,7 +91,10 @@ func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *res
 // updateOutbound measures the load of one port and its paths, and sets the rates of their tests.
 func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port := &n.ports[provider].outbound
+	n.sumOutboundDeliveries(now, provider)
+	previousBps := port.estimate.getCapacity()
 	n.updateLoads(now, elapsed, resourceKey{provider: uint32(provider)}, output, &port.outbound)
+	n.clearPathEstimates(now, provider, previousBps)
 	port.foreign.setLoad(port.getForeignLoad())
 	for _, peers := range n.peersByPoP {
 		parts := make([]*outbound, 0, wire.MaxMembers)
@@ -181,7 +194,7 @@ func (p *path) planPadding(now time.Duration, clockOffset wire.Timestamp, output
 	state, clock := &p.outbound, wire.NewTimestamp(now)
 	wireBytes, rateBps, delay, hasTrickle := 0, 0.0, testPeriod, now-state.burstAt < burstQueueDuration
 	for kind, testClock := range [testCount]wire.Timestamp{senderTest: clock + clockOffset, receiverTest: clock + state.rawDelay} {
-		test, phase := &state.tests[kind], time.Duration(testClock)*time.Microsecond%testPeriod
+		test, phase := &state.tests[kind], getTestPhase(testClock)
 		if test.rateBps == 0 {
 			continue
 		}

@@ -23,10 +23,14 @@ type outboundPath struct {
 	grant          policer
 	grantEnd       atomic.Int64
 	mustBackOff    atomic.Bool
+	// throttle limits bulk on a shared link from an overflow until throttleEnd.
+	throttle    policer
+	throttleEnd atomic.Int64
 
 	// These are from the latest feedback.
 	grantBps, paddingBps, maxPaddingBps float64
 	rawDelay                            wire.Timestamp
+	queued                              queuedRate
 
 	tests   [testCount]padder
 	burst   padder
@@ -88,6 +92,8 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 		state.setGrant(now, &feedback)
 	case wire.FeedbackForeignLoad:
 		sent.inbound.foreign.loadBps, sent.inbound.foreignUntil = pathResult.rateBps, now+3*updateInterval
+	case wire.FeedbackDelivery, wire.FeedbackLossyDelivery:
+		state.handleDelivery(now, &feedback)
 	case wire.FeedbackBackup:
 		sent.inbound.backup = backup{estimates: feedback, receivedAt: now}
 	case wire.FeedbackRestore:
@@ -116,8 +122,11 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	if state.hasSurged() || port.hasSurged() {
 		return
 	}
+	if isOverflow && state.isShared {
+		state.recordSharedOverflow(pathQueue.measuredAt)
+	}
 	if portQueue.rateBps > 0 {
-		isCertain := pathQueue.rateBps == 0 && (!state.isShared || !state.isBusy()) || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
+		isCertain := pathQueue.rateBps == 0 && (!state.isShared || !isOverflow && !state.isBusy()) || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
 		// The bytes of a port with one loaded path fit as well as those of that path, but for chance.
 		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-fullUtilization && portQueue.rateBps < port.getCapacity()/2
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain && !isPathFull)
@@ -144,12 +153,20 @@ func (n *Node) recordPortQueue(sent *path, queue measurement, isOverflow, isCert
 	if port.queue, port.reporter = queue, sent.peer.pop; !isCertain {
 		return
 	}
-	previousBps := port.getCapacity()
-	if port.recordQueue(queue, isOverflow); port.getCapacity() > previousBps*fullUtilization {
+	previousBps := port.estimate.getCapacity()
+	port.recordQueue(queue, isOverflow)
+	n.clearPathEstimates(queue.measuredAt, sent.provider, previousBps)
+}
+
+// clearPathEstimates acts if the port's estimate has fallen from previousBps, because its queues may
+// have been attributed to its paths.
+func (n *Node) clearPathEstimates(measuredAt time.Duration, provider wire.ProviderID, previousBps float64) {
+	if n.ports[provider].outbound.estimate.getCapacity() > previousBps*fullUtilization {
 		return
 	}
-	for _, peer := range n.peers { // The port's queues may have been attributed to its paths.
-		if state := &peer.paths[sent.provider].outbound; queue.measuredAt-state.estimate.candidate.measuredAt < maxConfirmationAge {
+	for _, peer := range n.peers {
+		state := &peer.paths[provider].outbound
+		if state.overflowAt = 0; measuredAt-state.estimate.candidate.measuredAt < maxConfirmationAge {
 			state.estimate = estimate{declaredBps: state.estimate.declaredBps, version: state.estimate.version + 1}
 		}
 	}

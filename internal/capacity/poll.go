@@ -88,6 +88,7 @@ func (n *Node) pollPort(now, elapsed time.Duration, provider wire.ProviderID, ou
 	port.mutex.Lock()
 	defer port.mutex.Unlock()
 	previousBps := port.estimate.measuredBps
+	n.checkStandingQueues(now, provider, output)
 	if port.checkQueues(now, output); elapsed >= updateInterval {
 		n.updateInbound(now, elapsed, provider, output)
 		n.updateOutbound(now, elapsed, provider, output)

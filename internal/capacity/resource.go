@@ -55,24 +55,24 @@ func (r *resource) addRates(now time.Duration, loadBps, paddingBps float64) {
 // updateBackoff starts a backoff when the limit is exceeded, and extends it while isBinding is set.
 func (r *resource) updateBackoff(now time.Duration, isBinding bool) {
 	const backoffDuration = 2 * time.Second
-	if r.load.getSustained() > r.getLimit(now) || now < r.backoffUntil && isBinding {
+	if r.isDivided() || r.load.getSustained() > r.getLimit(now) || now < r.backoffUntil && isBinding {
 		r.backoffUntil = now + backoffDuration
 	}
 }
 
 func (r *resource) recordQueue(queue measurement, isUrgent bool) {
-	isUsable := r.leader == nil && !r.hasSurged()
-	if isUsable && r.isShared {
-		queue, isUsable = r.correctSharedQueue(queue, isUrgent)
-	}
-	if !isUsable {
+	if isUrgent && r.isShared {
+		r.recordSharedOverflow(queue.measuredAt)
 		return
+	}
+	if r.leader != nil || r.hasSurged() || !r.isSteady() {
+		return
+	}
+	if !r.estimate.isReduced() {
+		queue.rateBps *= 1 + sharedQueueBias*r.getForeignWeight()
 	}
 	if isUrgent || queue.rateBps > r.load.getSustained()*(1+tolerance) { // A link that is slower than its load overflows.
 		r.estimate.recordQueue(queue, isUrgent)
-	}
-	if isUrgent && r.estimate.isReduced() { // The other parts may have lost nothing.
-		r.estimate.maxQueueBps = max(r.estimate.maxQueueBps, min(queue.rateBps+r.getForeignLoad(), 2*queue.rateBps))
 	}
 	// A bound is about a datagram short of the capacity, so a full link may need a queue to confirm it.
 	if capacityBps := r.getCapacity(); queue.rateBps > capacityBps*(1-tolerance/2) && r.getRecentBound(queue.measuredAt) > capacityBps*healthyFactor {
@@ -84,7 +84,13 @@ func (r *resource) recordBound(bound measurement) {
 	if bound.rateBps == 0 || r.leader != nil {
 		return
 	}
-	r.estimate.recordBound(bound)
+	if r.foreignShare > tolerance && r.load.getPeak() > r.getCapacity() { // The bound includes foreign load that has ended.
+		return
+	}
+	if r.estimate.isReduced() { // On a healthy link, this would cause doubt.
+		bound.rateBps -= r.getBurstError(bound.rateBps)
+	}
+	r.estimate.recordBound(bound, sharedBoundError*r.getForeignWeight())
 	period := uint(bound.measuredAt / testPeriod)
 	if stored := &r.bounds[period%uint(len(r.bounds))]; bound.rateBps > stored.rateBps || bound.measuredAt-stored.measuredAt > testPeriod {
 		*stored = bound
@@ -173,7 +179,9 @@ func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*bus
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
 	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
-	limitBps := capacityBps*utilization - policerMarginBps
+	// The queues of a healthy shared link often look like a small cut, so it has a constant slack instead.
+	slack := sharedSlack*r.getForeignWeight() + r.estimate.getSmallCutSlack(now)*(1-r.getForeignWeight())
+	limitBps := capacityBps*min(utilization, policerUtilization-slack) - policerMarginBps
 	if r.leader != nil {
 		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
 	}
@@ -202,6 +210,8 @@ func (m *loadMeter) addRate(rateBps float64) {
 }
 
 func (m *loadMeter) getRate() float64 { return m.ratesBps[0] }
+
+func (m *loadMeter) getOldest() float64 { return m.ratesBps[len(m.ratesBps)-1] }
 
 func (m *loadMeter) getMean() float64 {
 	return (m.ratesBps[0] + m.ratesBps[1] + m.ratesBps[2] + m.ratesBps[3]) / 4

@@ -19,6 +19,12 @@ import (
 const (
 	// A part with less than idleBps carries only probes.
 	idleBps = 50e3
+	// sharedSlack is the fraction of the capacity that bulk leaves for a cut within the error of the bounds.
+	sharedSlack = 0.013
+	// The fitted queue rates of a healthy shared link are at least sharedQueueBias too low.
+	sharedQueueBias = 0.025
+	// sharedBoundError is how much too high a bound may be, because it takes the other parts' load as constant.
+	sharedBoundError = 0.08
 )
 
 // part is the state of a resource that depends on the other parts. The zero value is the only part.
@@ -31,8 +37,10 @@ type part struct {
 	foreignShare float64
 	// isShared is set if there may be other parts, even if they have no load yet.
 	isShared bool
-	// overflowAt is when the overflows up to lastOverflowAt began.
-	overflowAt, lastOverflowAt time.Duration
+	// overflowAt is the time of an overflow that awaits measureOverflow, or 0.
+	overflowAt time.Duration
+	// delivery is the sum of this member's parts.
+	delivery delivery
 	// isCandidate is set if the part has enough of the load to measure.
 	isCandidate bool
 	// leader is nil for the part that measures.
@@ -116,9 +124,8 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 	for _, r := range parts {
 		r.withheldFraction, r.isShared = n.withheldFraction, n.hasSiblings || len(parts) > 1
 		r.addRates(now, loadBps, paddingBps+ownPaddingBps)
-		if r.updateShare(r == first && leader == nil); r.hasSurged() {
-			r.lastOverflowAt = 0
-		}
+		r.updateShare(r == first && leader == nil)
+		first.recordSharedOverflow(r.overflowAt)
 	}
 	first.setLeader(now, leader)
 	for _, r := range parts {
@@ -129,13 +136,14 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 	for _, sibling := range siblings {
 		first.mergeEstimate(now, sibling, output)
 	}
+	first.measureOverflow(now, n.sumDelivery(key, first.delivery), output)
 	own := first.describeState(now, key)
 	own.Member, own.LoadBps, own.PaddingBps = n.member, float32(ownBps), float32(ownPaddingBps)
 	for _, r := range parts {
 		if r != first {
 			r.setLeader(now, own)
 			r.mergeEstimate(now, own, output)
-			r.isCandidate, r.overflowAt, r.lastOverflowAt = first.isCandidate, first.overflowAt, first.lastOverflowAt
+			r.isCandidate, r.overflowAt = first.isCandidate, first.overflowAt
 		}
 	}
 	if ownBps > idleBps || first.estimate.isReduced() {
@@ -176,6 +184,7 @@ func (r *resource) describeState(now time.Duration, key resourceKey) *controlv1.
 		Peer: key.peer, Provider: key.provider, IsInbound: key.isInbound, IsCandidate: r.isCandidate,
 		MeasuredCapacityBps: float32(r.estimate.measuredBps), LimitBps: float32(r.getLimit(now)),
 		EstimateVersion: r.estimate.version, MaxQueueBps: float32(r.estimate.maxQueueBps), IsInDoubt: r.isInDoubt(now),
+		QueuedBps: float32(r.delivery.queuedBps), UnqueuedBps: float32(r.delivery.unqueuedBps),
 	}
 }
 
@@ -192,7 +201,7 @@ func (r *resource) mergeEstimate(now time.Duration, other *controlv1.ResourceLoa
 	isLower := measuredBps > 0 && measuredBps < e.getCapacity()*(1-tolerance)
 	if version := other.GetEstimateVersion(); version > e.version || version == e.version && isLower {
 		e.version, e.measuredBps, e.maxQueueBps, e.measuredAt = version, measuredBps, float64(other.GetMaxQueueBps()), now
-		output.hasChanged = true
+		r.overflowAt, output.hasChanged = 0, true
 	}
 }
 
@@ -204,21 +213,25 @@ func (r *resource) hasSurged() bool {
 	return r.isShared && r.load.getPeak() > r.estimate.declaredBps*fullUtilization
 }
 
-// correctSharedQueue returns the result that the leader takes from a queue on a shared link, if any.
-func (r *resource) correctSharedQueue(queue measurement, isOverflow bool) (result measurement, ok bool) {
-	const maxRise, minDecrease = 1.1, 0.9
-	// In a surge, the loads of the other parts are late, and the rate would be too low.
-	isSteady := r.load.getPeak() < r.load.ratesBps[len(r.load.ratesBps)-1]*maxRise+4*policerMarginBps
-	if !isOverflow {
-		return queue, isSteady
-	}
-	if queue.measuredAt-r.lastOverflowAt > 2*minConfirmationAge {
-		r.overflowAt = queue.measuredAt
-	}
-	r.lastOverflowAt = queue.measuredAt
-	queue.rateBps = min(queue.rateBps, r.getCapacity()*minDecrease) // The other parts may lose more than this one.
-	// An overflow counts once the loads would show a surge, and the reaction to the last estimate.
-	return queue, queue.measuredAt-max(r.overflowAt, r.estimate.measuredAt) > minConfirmationAge
+// isSteady is false while the load rises. The loads of the other parts are then late, and a rate would be too low.
+func (r *resource) isSteady() bool {
+	const maxRise = 1.1
+	return !r.isShared || r.load.getPeak() < r.load.getOldest()*maxRise+4*policerMarginBps
+}
+
+// getForeignWeight rises from 0 to 1 with the errors that the other parts cause.
+func (p *part) getForeignWeight() float64 { return min(4*p.foreignShare, 1) }
+
+// getBurstError returns by how much one datagram of the other parts can raise a bound of rateBps.
+func (p *part) getBurstError(rateBps float64) float64 {
+	const burstBps, maxFraction = 8 * wire.UnderlayMTU * float64(time.Second/testDuration), 0.05
+	return p.getForeignWeight() * min(burstBps, rateBps*maxFraction)
+}
+
+// isDivided reports whether each part is always held to its share. A few flows that move between
+// members can overload what a deep cut has left.
+func (r *resource) isDivided() bool {
+	return r.estimate.getCapacity() < r.estimate.declaredBps/3 && r.foreignShare > tolerance && r.isBusy()
 }
 
 // getOwnLimit returns this part's share of getLimit. Spare capacity beyond the noise of the loads is
@@ -226,5 +239,9 @@ func (r *resource) correctSharedQueue(queue measurement, isOverflow bool) (resul
 func (r *resource) getOwnLimit(now time.Duration) float64 {
 	const minShare, shareError, noiseFraction = 0.005, 0.01, 0.05
 	limitBps := r.getLimit(now)
-	return min(limitBps*max(r.getShare()*(1-shareError*r.foreignShare), minShare)+max(limitBps*(1-noiseFraction)-r.load.getPeak(), 0), limitBps)
+	spareBps := max(limitBps*(1-noiseFraction)-r.load.getPeak(), 0)
+	if r.isDivided() {
+		spareBps /= 2
+	}
+	return min(limitBps*max(r.getShare()*(1-shareError*r.foreignShare), minShare)+spareBps, limitBps)
 }

@@ -84,8 +84,7 @@ func (w *worker) SendFeedback(peer *capacity.Peer, feedback wire.LoadFeedback) {
 	recipient := peer.Owner.(*memberLink).peer
 	w.scratch = feedback.Append(w.scratch[:0])
 	w.SendControl(recipient, wire.RecordLoadFeedback, w.scratch)
-	isSentOnce := feedback.Kind == wire.FeedbackOverflow || feedback.Kind == wire.FeedbackQueue || feedback.Kind == wire.FeedbackBurstRequest
-	if isSentOnce && w.AdmitControl(recipient, scheduler.Repair) {
+	if feedback.Kind.IsSentOnce() && w.AdmitControl(recipient, scheduler.Repair) {
 		// The reverse path is often overloaded too.
 		hop := mesh.Hop{Peer: recipient, Provider: recipient.Selection().SelectProvider(wire.AnyProvider, 1), IsExpedited: true}
 		w.SendRecord(hop, wire.RecordLoadFeedback, w.scratch)

@@ -29,7 +29,17 @@ const (
 	FeedbackRestore
 	// FeedbackForeignLoad tells the receiver of a path that other members' links load it with PathKbps.
 	FeedbackForeignLoad
+	// FeedbackDelivery gives the rate that has arrived on this link alone, behind a standing queue.
+	// InboundPortKbps is set if that queue is at the receiver's port.
+	FeedbackDelivery
+	// FeedbackLossyDelivery is a FeedbackDelivery for a queue that dropped datagrams.
+	FeedbackLossyDelivery
 )
+
+// IsSentOnce is false for the kinds that a later record repeats.
+func (k FeedbackKind) IsSentOnce() bool {
+	return k == FeedbackQueue || k == FeedbackOverflow || k == FeedbackBurstRequest || k == FeedbackDelivery || k == FeedbackLossyDelivery
+}
 
 // LoadFeedback is the value of a RecordLoadFeedback. A rate that is unknown or does not apply is 0.
 type LoadFeedback struct {

@@ -12,7 +12,7 @@ import (
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
-var memberCutCount = flag.Int64("member-cut-count", 0, "number of seeds of TestRandomCapacityCutsWithMembers")
+var memberCutCount = flag.Int64("member-cut-count", 0, "number of consecutive seeds of TestRandomCapacityCutsWithMembers; 0 selects its regression seeds")
 
 const onlyProviderA = "{action: set_paths, providers: [b, c, d], down: true}"
 
@@ -27,11 +27,14 @@ func (b *backbone) startFlowsOfAllSites(kind trafficKind, count, sourcePoP, dest
 
 func TestRandomCapacityCutsWithMembers(t *testing.T) {
 	t.Parallel()
-	if *memberCutCount == 0 {
-		t.Skip("-member-cut-count reproduces a known violation; see docs/guarantees.md")
-	}
+	var seeds []int64
 	for offset := range *memberCutCount {
-		seed := *firstCutSeed + offset
+		seeds = append(seeds, *firstCutSeed+offset)
+	}
+	if seeds == nil { // An overflow of each bottleneck. docs/guarantees.md lists the cuts that still fail.
+		seeds = []int64{9, 13, 14, 22}
+	}
+	for _, seed := range seeds {
 		cut, random := newCapacityCut(seed, 2), rand.New(rand.NewPCG(uint64(seed), 5))
 		cut.options.siteCount = 8 * cut.options.popCount
 		cut.options.memberCounts = map[string]int{"iad": 2 + random.IntN(3), "lhr": 1 + random.IntN(2)}

@@ -225,8 +225,11 @@ type ResourceLoad struct {
 	MaxQueueBps float32 `protobuf:"fixed32,11,opt,name=max_queue_bps,json=maxQueueBps,proto3" json:"max_queue_bps,omitempty"`
 	// All members adopt the estimate with the highest version.
 	EstimateVersion uint32 `protobuf:"varint,12,opt,name=estimate_version,json=estimateVersion,proto3" json:"estimate_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of this member's load that is delivered behind a standing queue, and the part without one.
+	QueuedBps     float32 `protobuf:"fixed32,13,opt,name=queued_bps,json=queuedBps,proto3" json:"queued_bps,omitempty"`
+	UnqueuedBps   float32 `protobuf:"fixed32,14,opt,name=unqueued_bps,json=unqueuedBps,proto3" json:"unqueued_bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResourceLoad) Reset() {
@@ -343,6 +346,20 @@ func (x *ResourceLoad) GetEstimateVersion() uint32 {
 	return 0
 }
 
+func (x *ResourceLoad) GetQueuedBps() float32 {
+	if x != nil {
+		return x.QueuedBps
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetUnqueuedBps() float32 {
+	if x != nil {
+		return x.UnqueuedBps
+	}
+	return 0
+}
+
 var File_vasterline_control_v1_loads_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_loads_proto_rawDesc = "" +
@@ -363,7 +380,7 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\voffered_bps\x18\x03 \x01(\x02R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCount\"\x94\x03\n" +
+	"flow_count\x18\x04 \x01(\rR\tflowCount\"\xd6\x03\n" +
 	"\fResourceLoad\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x1d\n" +
@@ -379,7 +396,10 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\vis_in_doubt\x18\n" +
 	" \x01(\bR\tisInDoubt\x12\"\n" +
 	"\rmax_queue_bps\x18\v \x01(\x02R\vmaxQueueBps\x12)\n" +
-	"\x10estimate_version\x18\f \x01(\rR\x0festimateVersionB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"\x10estimate_version\x18\f \x01(\rR\x0festimateVersion\x12\x1d\n" +
+	"\n" +
+	"queued_bps\x18\r \x01(\x02R\tqueuedBps\x12!\n" +
+	"\funqueued_bps\x18\x0e \x01(\x02R\vunqueuedBpsB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_loads_proto_rawDescOnce sync.Once
