@@ -43,7 +43,7 @@ type estimate struct {
 	version uint32
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
-	// smallCutAt is the last confirmed queue that was too close to the declared capacity for an estimate.
+	// smallCutAt is the last queue that was too close to the declared capacity for an estimate.
 	smallCutAt time.Duration
 }
 
@@ -81,6 +81,9 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	isAccepted := isUrgent || isRepeated && age > minConfirmationAge
 	if !e.isReduced() {
 		e.maxQueueBps = 0
+		if factor := queue.rateBps / e.declaredBps; factor > maxCutFactor-tolerance && factor < 1-tolerance*3/4 {
+			e.smallCutAt = queue.measuredAt
+		}
 	}
 	if isAccepted {
 		e.maxQueueBps = max(e.maxQueueBps, queue.rateBps, minCapacityBps)
@@ -93,9 +96,6 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	if isAccepted {
 		e.candidate = queue
 		e.setCapacity(queue)
-		if !e.isReduced() && queue.rateBps < e.declaredBps*(1-tolerance*3/4) {
-			e.smallCutAt = queue.measuredAt
-		}
 	} else if !isRepeated && (queue.rateBps > previous.rateBps || age > 2*minConfirmationAge) {
 		e.candidate = queue // Noise resembles a queue at the rate of the load, which must not displace that of a test.
 	}
