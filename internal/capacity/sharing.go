@@ -146,7 +146,7 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 			r.isCandidate, r.overflowAt = first.isCandidate, first.overflowAt
 		}
 	}
-	if ownBps > idleBps || first.estimate.isReduced() {
+	if max(ownBps, first.delivery.queuedBps) > idleBps || first.estimate.isReduced() {
 		n.ownLoads = append(n.ownLoads, own)
 	}
 }
