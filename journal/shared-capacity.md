@@ -36,7 +36,7 @@ Discounting bounds by 5% of the foreign share caused harder tests on healthy lin
 
 On 96 other seeds, 36 cuts have a stable second over 85%: 18 of the 24 that leave 2 to 6 Mbit/s, and 18 of the other 72. The model takes the others' load as
 constant, but flows send in bursts, so bounds err by up to 10%. Tail drop also gives the parts very different loss. An exact design would merge the members' arrival
-logs at one of them, half a second late. It was not built.
+logs at one of them, half a second late. It was not built. [A later design](shared-overflow.md) sums their delivered rates.
 
 ## Packet rates
 

@@ -24,9 +24,19 @@ To sweep: `go test ./internal/solver -run Properties -first-seed N -seed-count 1
 The medians of the five LP ratios are unchanged at 97.7 to 99.9%. Four alternating runs of the 120-PoP solve after a provider outage, on four
 cores: 56 to 83 ms before, 54 to 71 ms after.
 
-## What remains
+## The last four seeds
 
-Of 32,000 seeds that were not used for any fix, 4 fail. In each, the latency classes alone exceed the planned capacity:
+Of 32,000 further seeds, 4 failed. In each, the latency classes alone exceed the planned capacity.
 
-- 201644 and 223643: every path out of the ingress or into the egress is full, degraded ones too. The demand is capped, as designed, and the property has no such case.
-- 208003 and 225039: the second solve moves flows. In the first, the capped result makes the full demand fit. The other was not traced.
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 225039 | The table sorts routes by delay, which probably changed the flow that the next solve evicted | After an overflow, the whole solve repeats on its own tables until they stay the same |
+| 208003 | The capped routes let the full demand fit | The same |
+| 201644 | We had called this capped by design. But 16 Mbit/s of calls were dropped, and all fitted under 98% with degraded paths. | A capped demand may fill links to 98% if it then fits in full. A flood still stops at 80.8%. |
+| 223643 | The demand does not fit at all, so the property was wrong | A shortfall must exceed the maximum flow that is left under 97%, which the test computes on its own |
+
+The repeats are bounded by the size of the tables: 15 solves at 13 PoPs with four classes, and one from 50 PoPs on. There, the next solve makes those moves.
+All of 18,000 new seeds then passed.
+
+The check of the bulk limit had adopted the solver's definition of a nearly idle demand, 1% of its route. That exempted up to 100 Mbit/s on a path of 10 Gbit/s.
+Both now also require under 500 kbit/s, the check's original threshold. A larger trickle thus gets spare routes only for the flows that it has.
