@@ -117,6 +117,19 @@ loops start, so the runs say nothing about recovery. The emulator waits for a co
 Neither change was kept. PoPs cannot shed what edges put into a saturated emulator. The lower limit for other classes was meant to let calls
 through here, and showed no gain; its effect elsewhere was not measured alone.
 
+### The cure slowed failover
+
+The first thresholds cut a node's rates once it was 15 ms late for 20% of the time, and called it overloaded at 28%. A lab that merely fills its machine
+is in that range, and the surge after a provider's outage takes it further. One run each with three outages, both invalid at 27 of 32 cores:
+
+| | 0.1.0 | First thresholds |
+| --- | --- | --- |
+| Voice gap at p99, the last with the leader killed | 351, 319, 571 ms | 501, 828, 753 ms |
+| Loss of the default class while stable | Under 1% | 3.6% |
+
+Added delay was over 200 ms at p99 in both, so shedding at 150 ms dropped packets that were only late. There is one limit again, of 500 ms. The
+reaction now has two stages. A busy node only measures less and sheds; detection slows only above 55%. The runs in the tables above all had the first thresholds.
+
 ### In virtual time
 
 All PoPs share one CPU that charges each datagram, and has 15% to spare. It runs 20 times slower for 6 s. Voice loss from 3 s later, two seeds:
@@ -133,7 +146,7 @@ It takes many idle edges per PoP: with many calls, 0.1.0 frees enough by ending 
 
 - Refused loss tests retried on a common tick, so one link always lost, and its site stayed on the standby PoP. Jitter took a test from 1 failure in 10 to none in 30.
 - Tests could use 60% of the bucket, and that debt blocked retests for 3 s. They now get 10% at 0.4 of the cost. Of four scenarios with a brief
-  loss on a provider, three broke the stretch promise before, and **one still does**.
+  loss on a provider, three broke the stretch promise before, and one after. That one passed 4 of 4 runs later, for a reason that I did not trace.
 - A bucket counted time, not tokens, so a debt from an idle edge's grant of 4 a second outlasted a rise to 256.
 - That grant also spaced heartbeats 250 ms apart, which the PoP did not take for activity. It can still throttle an edge for its first 0.6 s of traffic.
 - Comparing admitted datagrams with those on the network found 90% more under heavy jitter: load tests, which a falling delay starts, and their feedback.
