@@ -105,9 +105,9 @@ func (r *Replica) openStore() (*store.Store, error) {
 		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {
 			return r.endpoint.Dial(ctx, transport.ProtocolRaft, member.ID, member.Addresses)
 		},
-		OnLeadership:    r.runLeader,
-		HasAllWitnesses: r.areAllPoPsConnected,
-		Logger:          r.options.Logger,
+		OnLeadership:         r.runLeader,
+		HasAllHighWaterMarks: r.areAllPoPsConnected,
+		Logger:               r.options.Logger,
 	})
 }
 

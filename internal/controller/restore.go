@@ -60,7 +60,7 @@ func (r *Replica) adoptRevocations(ctx context.Context) error {
 		return errNoSignedRevision
 	case held.Generation >= state.Generation():
 		// An earlier restore has used this generation. The fence makes the next restore exceed it.
-		return r.store.CheckWitness(ctx, store.Witness{Generation: uint8(held.Generation), Revision: max(held.Revision, state.Revision()+1)})
+		return r.store.CheckHighWaterMark(ctx, store.HighWaterMark{Generation: uint8(held.Generation), Revision: max(held.Revision, state.Revision()+1)})
 	}
 	request := &statev1.FinishRestore{RevokedNodeIds: state.ListRevokedNodes(held)}
 	r.options.Logger.Info("adopting the revocations that PoPs hold", "generation", held.Generation, "revision", held.Revision, "revoked_count", len(request.RevokedNodeIds))

@@ -43,7 +43,7 @@ func (l *testLeader) commitUpdate(t testing.TB, update *vasterlinev1.ConfigUpdat
 	require.NoError(t, err)
 	next, err := l.config.ApplyUpdate(encoded)
 	require.NoError(t, err)
-	l.config, err = next.Sign(l.authority, &controlv1.Witness{Term: 7})
+	l.config, err = next.Sign(l.authority, &controlv1.HighWaterMark{Term: 7})
 	require.NoError(t, err)
 	return l.config
 }
@@ -92,7 +92,7 @@ func TestChangedUpdateIsRejected(t *testing.T) {
 		"omitted object":   func(update *controlv1.SignedConfig) { update.Put = nil },
 		"object":           func(update *controlv1.SignedConfig) { update.Put[0][1]++ },
 		"object kind":      func(update *controlv1.SignedConfig) { update.Deleted[0] = nil },
-		"witness":          func(update *controlv1.SignedConfig) { update.Signature.Witness = nil },
+		"highWaterMark":    func(update *controlv1.SignedConfig) { update.Signature.HighWaterMark = nil },
 		"no signature":     func(update *controlv1.SignedConfig) { update.Signature = nil },
 		"other cluster":    func(update *controlv1.SignedConfig) { update.Signature = foreign.signature },
 	} {

@@ -13,17 +13,17 @@ import (
 
 func formatSignedText(update *controlv1.SignedConfig) []byte {
 	signature := update.GetSignature()
-	return fmt.Appendf(nil, "vasterline configuration 1\n%d\n%d\n%x\n%x\n", update.GetGeneration(), update.GetRevision(), signature.GetDigest(), signature.GetWitness())
+	return fmt.Appendf(nil, "vasterline configuration 1\n%d\n%d\n%x\n%x\n", update.GetGeneration(), update.GetRevision(), signature.GetDigest(), signature.GetHighWaterMark())
 }
 
-// Sign returns c with a signature that also covers witness.
-func (c *Config) Sign(authority *pki.Authority, witness *controlv1.Witness) (*Config, error) {
-	encodedWitness, err := proto.Marshal(witness)
+// Sign returns c with a signature that also covers high-water mark.
+func (c *Config) Sign(authority *pki.Authority, highWaterMark *controlv1.HighWaterMark) (*Config, error) {
+	encodedHighWaterMark, err := proto.Marshal(highWaterMark)
 	if err != nil {
 		return nil, err
 	}
 	signed := *c
-	signed.signature = &controlv1.ConfigSignature{Digest: c.computeDigest(), Witness: encodedWitness}
+	signed.signature = &controlv1.ConfigSignature{Digest: c.computeDigest(), HighWaterMark: encodedHighWaterMark}
 	signed.signature.Value, err = authority.Sign(formatSignedText(signed.BuildHeader()))
 	return &signed, err
 }
@@ -49,8 +49,8 @@ func (c *Config) GetStatus() wire.ConfigStatus {
 	return status
 }
 
-// ParseWitness returns the witness that was signed with c. c must be signed.
-func (c *Config) ParseWitness() (*controlv1.Witness, error) {
-	witness := &controlv1.Witness{}
-	return witness, proto.Unmarshal(c.signature.Witness, witness)
+// ParseHighWaterMark returns the high-water mark that was signed with c. c must be signed.
+func (c *Config) ParseHighWaterMark() (*controlv1.HighWaterMark, error) {
+	highWaterMark := &controlv1.HighWaterMark{}
+	return highWaterMark, proto.Unmarshal(c.signature.HighWaterMark, highWaterMark)
 }

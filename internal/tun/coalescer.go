@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	maxTrainCount = 16
-	// maxTrainSegments is the kernel's limit for UDP.
-	maxTrainSegments = 64
+	maxBatchCount = 16
+	// maxBatchSegments is the kernel's limit for UDP.
+	maxBatchSegments = 64
 )
 
 // coalescer merges consecutive TCP segments or UDP datagrams of a flow into one frame, as GRO does,
@@ -20,12 +20,12 @@ const (
 type coalescer struct {
 	mergesTCP, mergesUDP bool
 	emitFrame            func(frame []byte)
-	trains               [maxTrainCount]train
-	trainCount           int
+	batches              [maxBatchCount]batch
+	batchCount           int
 }
 
-// train is a frame under construction.
-type train struct {
+// batch is a frame under construction.
+type batch struct {
 	flow  ippacket.Flow
 	frame []byte
 	// headerSize and checksumOffset are from getTransportLayout.
@@ -42,49 +42,49 @@ func (c *coalescer) addPacket(packet []byte) {
 	headerSize, checksumOffset := getTransportLayout(packet, &flow)
 	isMergeable := headerSize > 0 && (c.mergesUDP || c.mergesTCP && flow.Protocol == ippacket.ProtocolTCP)
 	if !isMergeable { // a fragment or an ICMP error may belong to any flow
-		c.flushTrains()
-		defer c.flushTrains()
+		c.flushBatches()
+		defer c.flushBatches()
 	}
 	flow.DSCP = 0 // a change of DSCP does not start another flow
-	current := c.findTrain(&flow)
+	current := c.findBatch(&flow)
 	switch {
 	case current == nil:
-		if c.trainCount == maxTrainCount {
-			c.flushTrains()
+		if c.batchCount == maxBatchCount {
+			c.flushBatches()
 		}
-		current = &c.trains[c.trainCount]
-		c.trainCount++
+		current = &c.batches[c.batchCount]
+		c.batchCount++
 	case headerSize == current.headerSize && current.appendSegment(packet):
 		return
 	default:
 		c.emitFrame(current.finishFrame())
 	}
 	var header [frameHeaderSize]byte
-	*current = train{
+	*current = batch{
 		flow: flow, frame: append(append(current.frame[:0], header[:]...), packet...),
 		headerSize: headerSize, checksumOffset: checksumOffset, segmentSize: len(packet) - headerSize, segmentCount: 1,
 	}
 }
 
-func (c *coalescer) findTrain(flow *ippacket.Flow) *train {
-	for index := range c.trains[:c.trainCount] {
-		if candidate := &c.trains[index]; candidate.flow.SourcePort == flow.SourcePort && candidate.flow == *flow {
+func (c *coalescer) findBatch(flow *ippacket.Flow) *batch {
+	for index := range c.batches[:c.batchCount] {
+		if candidate := &c.batches[index]; candidate.flow.SourcePort == flow.SourcePort && candidate.flow == *flow {
 			return candidate
 		}
 	}
 	return nil
 }
 
-func (c *coalescer) flushTrains() {
-	for index := range c.trains[:c.trainCount] {
-		c.emitFrame(c.trains[index].finishFrame())
+func (c *coalescer) flushBatches() {
+	for index := range c.batches[:c.batchCount] {
+		c.emitFrame(c.batches[index].finishFrame())
 	}
-	c.trainCount = 0
+	c.batchCount = 0
 }
 
-// appendSegment merges packet into the train if segmenting the result gives packet back,
+// appendSegment merges packet into the batch if segmenting the result gives packet back,
 // apart from a meaningless IPv4 ID.
-func (t *train) appendSegment(packet []byte) bool {
+func (t *batch) appendSegment(packet []byte) bool {
 	merged, payload := t.frame[frameHeaderSize:], packet[t.headerSize:]
 	if t.isComplete || len(payload) == 0 || len(payload) > t.segmentSize || len(t.frame)+len(payload) > maxFrameSize ||
 		!t.continuesIPHeader(merged, packet) || !t.continuesTransportHeader(merged, packet) {
@@ -99,11 +99,11 @@ func (t *train) appendSegment(packet []byte) bool {
 	}
 	t.frame = append(t.frame, payload...)
 	t.segmentCount++
-	t.isComplete = len(payload) < t.segmentSize || t.segmentCount == maxTrainSegments
+	t.isComplete = len(payload) < t.segmentSize || t.segmentCount == maxBatchSegments
 	return true
 }
 
-func (t *train) continuesIPHeader(merged, packet []byte) bool {
+func (t *batch) continuesIPHeader(merged, packet []byte) bool {
 	if t.flow.Source.Is6() { // traffic class and flow label; next header and hop limit
 		return t.flow.TransportOffset == ippacket.IPv6HeaderSize && [4]byte(merged) == [4]byte(packet) && [2]byte(merged[6:]) == [2]byte(packet[6:])
 	}
@@ -115,7 +115,7 @@ func (t *train) continuesIPHeader(merged, packet []byte) bool {
 		(packet[6]&dontFragment != 0 || int(idStep) == t.segmentCount)
 }
 
-func (t *train) continuesTransportHeader(merged, packet []byte) bool {
+func (t *batch) continuesTransportHeader(merged, packet []byte) bool {
 	first, next := merged[t.flow.TransportOffset:t.headerSize], packet[t.flow.TransportOffset:t.headerSize]
 	if t.flow.Protocol == ippacket.ProtocolUDP {
 		return int(binary.BigEndian.Uint16(first[udpSizeOffset:])) == ippacket.UDPHeaderSize+t.segmentSize &&
@@ -129,13 +129,13 @@ func (t *train) continuesTransportHeader(merged, packet []byte) bool {
 		bytes.Equal(first[18:], next[18:]) // urgent pointer and options
 }
 
-func (t *train) hasValidChecksum(packet []byte) bool {
+func (t *batch) hasValidChecksum(packet []byte) bool {
 	transport := packet[t.flow.TransportOffset:]
 	return (t.flow.Source.Is6() || ippacket.Sum(packet[:ippacket.IPv4HeaderSize], 0) == 0xffff) &&
 		ippacket.Sum(transport, ippacket.SumPseudoHeader(packet, t.flow.Protocol, len(transport))) == 0xffff
 }
 
-func (t *train) finishFrame() []byte {
+func (t *batch) finishFrame() []byte {
 	if t.segmentCount == 1 {
 		return t.frame
 	}

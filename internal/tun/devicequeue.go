@@ -97,7 +97,7 @@ func (q *deviceQueue) readFrames(fd uintptr) bool {
 func (q *deviceQueue) WritePacket(packet []byte) { q.coalescer.addPacket(packet) }
 
 func (q *deviceQueue) Flush() (err error) {
-	q.coalescer.flushTrains()
+	q.coalescer.flushBatches()
 	err, q.writeErr = q.writeErr, nil
 	return err
 }

@@ -62,7 +62,7 @@ func (s *testStream) buildPacket(payloadSize int, mutate func(headers []byte)) [
 func TestSegmentationUndoesCoalescing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var streams []*testStream
-	for index := range maxTrainCount + 8 {
+	for index := range maxBatchCount + 8 {
 		streams = append(streams, newTestStream([]uint8{ippacket.ProtocolTCP, ippacket.ProtocolUDP}[index%2], index%4 < 2, uint16(index)))
 	}
 	var input [][]byte
@@ -94,7 +94,7 @@ func TestSegmentationUndoesCoalescing(t *testing.T) {
 			merger.addPacket(packet)
 		}
 	}
-	merger.flushTrains()
+	merger.flushBatches()
 	require.True(t, len(input) > 3*frameCount, "%d packets in %d frames", len(input), frameCount)
 	expected, actual := groupByFlow(input), groupByFlow(output.packets)
 	require.Len(t, actual, len(expected))
@@ -134,7 +134,7 @@ func BenchmarkFrame(b *testing.B) {
 		for _, packet := range packets {
 			merger.addPacket(packet)
 		}
-		merger.flushTrains()
+		merger.flushBatches()
 	}
 	coalescePackets()
 	var batch packetBatch

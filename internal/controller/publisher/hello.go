@@ -15,11 +15,11 @@ import (
 // maxSoftwareBytes bounds what one PoP adds to the replicated inventory.
 const maxSoftwareBytes = 16 << 10
 
-// handleHello records the PoP's witness, and its software from the first message of its session, which in
+// handleHello records the PoP's high-water mark, and its software from the first message of its session, which in
 // version 0.1.0 is no hello.
 func (s *session) handleHello(hello *controlv1.Hello) error {
-	if witness := hello.GetWitness(); witness != nil && s.witnessKey.isAuthentic(witness) {
-		s.options.Cluster.ObserveWitness(convertWitness(witness))
+	if highWaterMark := hello.GetHighWaterMark(); highWaterMark != nil && s.highWaterMarkKey.isAuthentic(highWaterMark) {
+		s.options.Cluster.ObserveHighWaterMark(convertHighWaterMark(highWaterMark))
 	}
 	if s.software.Load() != nil {
 		return nil
@@ -33,9 +33,9 @@ func (s *session) handleHello(hello *controlv1.Hello) error {
 	return nil
 }
 
-func convertWitness(witness *controlv1.Witness) store.Witness {
-	version := witness.ConfigVersion
-	return store.Witness{Generation: uint8(version.GetGeneration()), Term: witness.Term, Revision: version.GetRevision()}
+func convertHighWaterMark(highWaterMark *controlv1.HighWaterMark) store.HighWaterMark {
+	version := highWaterMark.ConfigVersion
+	return store.HighWaterMark{Generation: uint8(version.GetGeneration()), Term: highWaterMark.Term, Revision: version.GetRevision()}
 }
 
 // ListSoftware returns the software of the connected PoPs, by node ID.

@@ -43,8 +43,8 @@ type ConfigSource interface {
 // Cluster is implemented by *store.Store.
 type Cluster interface {
 	Members() []store.Member
-	ObserveWitness(store.Witness)
-	CheckWitness(context.Context, store.Witness) error
+	ObserveHighWaterMark(store.HighWaterMark)
+	CheckHighWaterMark(context.Context, store.HighWaterMark) error
 }
 
 // Planner receives what PoPs send to the leader.
@@ -67,9 +67,9 @@ type Options struct {
 // Publisher serves the PoPs of one replica. It is a prometheus.Collector.
 type Publisher struct {
 	prometheus.Collector
-	options    Options
-	witnessKey witnessKey
-	signer     *configSigner
+	options          Options
+	highWaterMarkKey highWaterMarkKey
+	signer           *configSigner
 	// fetchMutex allows one ConfigQuery per session at a time.
 	fetchMutex sync.Mutex
 
@@ -89,8 +89,8 @@ type publication struct {
 
 // New returns a publisher that does not lead.
 func New(options Options) *Publisher {
-	p := &Publisher{options: options, witnessKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}}
-	p.signer = &configSigner{source: options.Config, authority: options.Authority, witnessKey: p.witnessKey, config: &revision.Config{}}
+	p := &Publisher{options: options, highWaterMarkKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}}
+	p.signer = &configSigner{source: options.Config, authority: options.Authority, highWaterMarkKey: p.highWaterMarkKey, config: &revision.Config{}}
 	p.Collector = prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vasterline_controller_connected_pops",
 		Help: "PoPs that have a control connection to this replica.",

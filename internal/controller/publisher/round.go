@@ -69,14 +69,14 @@ func extractTopology(update *vasterlinev1.ConfigUpdate) *vasterlinev1.ConfigUpda
 	return topology
 }
 
-type witnessKey [sha256.Size]byte
+type highWaterMarkKey [sha256.Size]byte
 
-func (k witnessKey) computeMAC(witness *controlv1.Witness) []byte {
+func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []byte {
 	mac := hmac.New(sha256.New, k[:])
-	fmt.Fprintln(mac, witness.GetConfigVersion().GetGeneration(), witness.GetConfigVersion().GetRevision(), witness.GetTerm())
+	fmt.Fprintln(mac, highWaterMark.GetConfigVersion().GetGeneration(), highWaterMark.GetConfigVersion().GetRevision(), highWaterMark.GetTerm())
 	return mac.Sum(nil)
 }
 
-func (k witnessKey) isAuthentic(witness *controlv1.Witness) bool {
-	return hmac.Equal(witness.GetMac(), k.computeMAC(witness))
+func (k highWaterMarkKey) isAuthentic(highWaterMark *controlv1.HighWaterMark) bool {
+	return hmac.Equal(highWaterMark.GetMac(), k.computeMAC(highWaterMark))
 }

@@ -65,14 +65,14 @@ func (s *session) sendLeadership(leadership store.Leadership) error {
 
 func (s *session) sendConfig(state *subscriber, round *configRound) error {
 	frame, err := round.getFrame(state.configVersion)
-	if err != nil || state.hasWitness && frame.target.Compare(frame.base) == 0 {
+	if err != nil || state.hasHighWaterMark && frame.target.Compare(frame.base) == 0 {
 		return err
 	}
 	// Version 0.1.0 would ignore the fields that it does not know.
 	if missing := feature.ListMissing(frame.usedFeatures, s.software.Load().GetFeatures()); len(missing) > 0 {
 		return fmt.Errorf("revision %d needs features that the PoP lacks: %v", frame.target.Revision, missing)
 	}
-	state.configVersion, state.hasWitness = frame.target, true
+	state.configVersion, state.hasHighWaterMark = frame.target, true
 	_, err = s.conn.Write(frame.data.Bytes())
 	return err
 }

@@ -66,12 +66,12 @@ type session struct {
 
 // subscriber is the state that a PoP has once it has processed everything sent in term.
 type subscriber struct {
-	term           uint64
-	configVersion  *controlv1.ConfigVersion
-	hasWitness     bool
-	confirmationID uint64
-	table          *route.Table
-	replicas       *controlv1.ControllerMessage
+	term             uint64
+	configVersion    *controlv1.ConfigVersion
+	hasHighWaterMark bool
+	confirmationID   uint64
+	table            *route.Table
+	replicas         *controlv1.ControllerMessage
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
@@ -194,10 +194,10 @@ func (s *session) readMessage(reader *bufio.Reader, message *controlv1.PopMessag
 }
 
 func (s *session) handleSubscription(ctx context.Context, subscription *controlv1.Subscription) error {
-	if witness := subscription.Witness; s.witnessKey.isAuthentic(witness) {
+	if highWaterMark := subscription.HighWaterMark; s.highWaterMarkKey.isAuthentic(highWaterMark) {
 		ctx, cancel := context.WithTimeout(ctx, transport.IdleTimeout)
 		defer cancel()
-		if err := s.options.Cluster.CheckWitness(ctx, convertWitness(witness)); err != nil {
+		if err := s.options.Cluster.CheckHighWaterMark(ctx, convertHighWaterMark(highWaterMark)); err != nil {
 			return err
 		}
 	}

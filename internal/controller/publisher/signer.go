@@ -11,13 +11,13 @@ import (
 
 // configSigner keeps the hash tree of the committed configuration, and signs each published revision once.
 type configSigner struct {
-	source     ConfigSource
-	authority  *pki.Authority
-	witnessKey witnessKey
+	source           ConfigSource
+	authority        *pki.Authority
+	highWaterMarkKey highWaterMarkKey
 
-	mutex   sync.Mutex
-	config  *revision.Config
-	witness *controlv1.Witness
+	mutex         sync.Mutex
+	config        *revision.Config
+	highWaterMark *controlv1.HighWaterMark
 }
 
 // signUpdate returns the message that takes a PoP from base to the current revision, and the update
@@ -29,7 +29,7 @@ func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*
 	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term); err != nil {
 		return nil, nil, err
 	}
-	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, Witness: s.witness}
+	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, HighWaterMark: s.highWaterMark}
 	update := getUpdateSince(base.GetGeneration(), base.GetRevision())
 	if update == nil {
 		return message, nil, nil
@@ -39,7 +39,7 @@ func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*
 	return message, update, err
 }
 
-// signRevision applies step, which may be nil, and signs the result with a witness of term.
+// signRevision applies step, which may be nil, and signs the result with a high-water mark of term.
 func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64) error {
 	next := s.config
 	if step != nil {
@@ -50,14 +50,14 @@ func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64
 		if next, err = next.ApplyUpdate(encoded); err != nil {
 			return err
 		}
-	} else if s.witness.GetTerm() == term {
+	} else if s.highWaterMark.GetTerm() == term {
 		return nil
 	}
-	witness := &controlv1.Witness{ConfigVersion: next.BuildHeader().GetVersion(), Term: term}
-	witness.Mac = s.witnessKey.computeMAC(witness)
-	next, err := next.Sign(s.authority, witness)
+	highWaterMark := &controlv1.HighWaterMark{ConfigVersion: next.BuildHeader().GetVersion(), Term: term}
+	highWaterMark.Mac = s.highWaterMarkKey.computeMAC(highWaterMark)
+	next, err := next.Sign(s.authority, highWaterMark)
 	if err == nil {
-		s.config, s.witness = next, witness
+		s.config, s.highWaterMark = next, highWaterMark
 	}
 	return err
 }

@@ -71,7 +71,7 @@ func TestRestoreExceedsEveryKnownGeneration(t *testing.T) {
 			c.eraseDirectories(c.getDirectories(1).Data)
 			require.Equal(t, expected, c.restoreReplica(1, backup.Bytes()))
 		}
-		require.ErrorIs(t, c.getReplica(1).CheckWitness(t.Context(), Witness{Generation: 7}), ErrFenced)
+		require.ErrorIs(t, c.getReplica(1).CheckHighWaterMark(t.Context(), HighWaterMark{Generation: 7}), ErrFenced)
 		c.killReplicas(1)
 		require.EqualValues(t, 8, c.restoreReplica(1, backup.Bytes()))
 		c.requireValues(c.ids, "a")

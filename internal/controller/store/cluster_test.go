@@ -98,7 +98,7 @@ type clusterOptions struct {
 	timePerByte    time.Duration
 	compactionSize int
 	usesRealSync   bool
-	hasPoP         bool // that is unreachable until the test calls ObserveWitness
+	hasPoP         bool // that is unreachable until the test calls ObserveHighWaterMark
 }
 
 type testCluster struct {
@@ -160,10 +160,10 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 		var err error
 		r.Store, err = Open(Options{
 			ID: id, Directories: c.getDirectories(id), Machine: r.machine, Listener: c.openListener(id),
-			GetPeerID:       func(conn net.Conn) uint64 { return conn.(*testConn).from },
-			Dial:            func(ctx context.Context, member Member) (net.Conn, error) { return c.dialReplica(ctx, id, member.ID) },
-			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
-			HasAllWitnesses: func() bool { return !c.options.hasPoP || r.getHighestWitness() != Witness{} },
+			GetPeerID:            func(conn net.Conn) uint64 { return conn.(*testConn).from },
+			Dial:                 func(ctx context.Context, member Member) (net.Conn, error) { return c.dialReplica(ctx, id, member.ID) },
+			Logger:               slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
+			HasAllHighWaterMarks: func() bool { return !c.options.hasPoP || r.getHighestHighWaterMark() != HighWaterMark{} },
 			OnLeadership: func(ctx context.Context, leadership Leadership) {
 				_, isDuplicate := c.leaderships.LoadOrStore(leadership, id)
 				assert.False(c.t, isDuplicate, "leadership %+v began twice", leadership)

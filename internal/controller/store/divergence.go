@@ -90,7 +90,7 @@ func (s *Store) checkPeerLog(p *peer, term, commitIndex uint64) {
 		p.checkedTerm, p.isDiverged = term, true
 		s.options.Logger.Error("a replica has committed entries that the leader lacks", "replica", p.member.Name, "index", summary.Last.Index)
 		if stored.Fence == nil && !stored.History.reflectsEntry(summary.LastWrite) {
-			proposal := newFenceProposal(fence{Witness: Witness{Generation: stored.Generation}, Replica: p.member.Name}, stored)
+			proposal := newFenceProposal(fence{HighWaterMark: HighWaterMark{Generation: stored.Generation}, Replica: p.member.Name}, stored)
 			proposal.header = entryHeader{Kind: proposal.kind, Term: term}
 			s.stepNode(s.buildProposalMessage(proposal))
 		}

@@ -21,10 +21,10 @@ type rollbackCase struct {
 // rolledBackCluster has lost writes on all replicas but holder, which is stopped.
 type rolledBackCluster struct {
 	*testCluster
-	holder   uint64
-	others   []uint64
-	expected []string
-	witness  Witness // of a PoP that saw every write
+	holder        uint64
+	others        []uint64
+	expected      []string
+	highWaterMark HighWaterMark // of a PoP that saw every write
 }
 
 func runRollbackCases(t *testing.T, options clusterOptions, test func(*testing.T, *rolledBackCluster)) {
@@ -57,11 +57,11 @@ func (c *testCluster) loseWrites(rollback rollbackCase) *rolledBackCluster {
 	}
 	c.writeValues(holder, expected[1:]...)
 	time.Sleep(2 * retryInterval)
-	witness := Witness{Term: c.getReplica(holder).Status().Term, Revision: uint64(len(expected))}
+	highWaterMark := HighWaterMark{Term: c.getReplica(holder).Status().Term, Revision: uint64(len(expected))}
 	c.cutPower(holder, damaged)
 	rollBack()
 	c.leaderships.Clear() // No running replica remembers the erased terms, so they are elected again.
-	return &rolledBackCluster{c, holder, ids[1:], expected, witness}
+	return &rolledBackCluster{c, holder, ids[1:], expected, highWaterMark}
 }
 
 // requireRepair starts the holder, and checks that no write is lost and that any two replicas are a majority again.
@@ -98,9 +98,9 @@ func TestPoPsAreAskedAfterAStartWithoutAllReplicas(t *testing.T) {
 	options := clusterOptions{compactionSize: 1, hasPoP: true}
 	runRollbackCases(t, options, func(t *testing.T, c *rolledBackCluster) {
 		c.startReplicas(c.others...)
-		time.AfterFunc(witnessTimeout-retryInterval, func() {
+		time.AfterFunc(highWaterMarkTimeout-retryInterval, func() {
 			for _, id := range c.others {
-				c.getReplica(id).ObserveWitness(c.witness)
+				c.getReplica(id).ObserveHighWaterMark(c.highWaterMark)
 			}
 		})
 		for range 20 {
@@ -112,7 +112,7 @@ func TestPoPsAreAskedAfterAStartWithoutAllReplicas(t *testing.T) {
 		}
 		c.waitForState(c.others[0], StateFenced)
 		c.requireRepair()
-		require.NoError(t, c.getReplica(c.others[0]).CheckWitness(t.Context(), c.witness))
+		require.NoError(t, c.getReplica(c.others[0]).CheckHighWaterMark(t.Context(), c.highWaterMark))
 	})
 }
 
@@ -120,7 +120,7 @@ func TestUnreachablePoPDelaysOnlyAStartWithoutAllReplicas(t *testing.T) {
 	runCluster(t, clusterOptions{hasPoP: true}, func(t *testing.T, c *testCluster) {
 		start := time.Now()
 		_, followers := c.waitForLeader()
-		require.Less(t, time.Since(start), witnessTimeout)
+		require.Less(t, time.Since(start), highWaterMarkTimeout)
 		c.writeValues(followers[0], "a")
 		c.killReplicas(c.ids...)
 		c.startReplicas(followers...)

@@ -11,9 +11,9 @@ import (
 
 type proposal struct {
 	request
-	kind              entryKind
-	payload           []byte
-	needsWitnessCheck bool
+	kind                    entryKind
+	payload                 []byte
+	needsHighWaterMarkCheck bool
 	// changeType and memberID describe an entryMembership to Raft.
 	changeType raftpb.ConfChangeType
 	memberID   uint64
@@ -29,9 +29,9 @@ func (s *Store) Propose(ctx context.Context, command []byte) (any, error) {
 		return nil, newInvalidError("command size %d exceeds the limit of %d bytes", len(command), MaxCommandSize)
 	}
 	start := time.Now()
-	result, err := s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command, needsWitnessCheck: true})
-	if errors.Is(err, errWitnessAhead) { // Only once: under load, the PoPs may always be ahead of a slow replica.
-		if err = s.checkObservedWitness(ctx); err == nil {
+	result, err := s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command, needsHighWaterMarkCheck: true})
+	if errors.Is(err, errHighWaterMarkAhead) { // Only once: under load, the PoPs may always be ahead of a slow replica.
+		if err = s.checkObservedHighWaterMark(ctx); err == nil {
 			result, err = s.proposeEntry(ctx, &proposal{kind: entryCommand, payload: command})
 		}
 	}
@@ -51,10 +51,10 @@ func (s *Store) submitProposals() {
 	term := s.node.BasicStatus().GetTerm()
 	var batch []*proposal
 	batchSize := 0
-	isWitnessAhead := s.isWitnessAhead(s.getHighestWitness(), s.cluster.Generation, term)
+	isHighWaterMarkAhead := s.isHighWaterMarkAhead(s.getHighestHighWaterMark(), s.cluster.Generation, term)
 	for _, p := range s.queued {
-		if isWitnessAhead && p.needsWitnessCheck {
-			p.done <- outcome{err: errWitnessAhead}
+		if isHighWaterMarkAhead && p.needsHighWaterMarkCheck {
+			p.done <- outcome{err: errHighWaterMarkAhead}
 			continue
 		}
 		s.sequence++

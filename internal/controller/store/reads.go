@@ -31,7 +31,7 @@ func (s *Store) Barrier(ctx context.Context) error {
 	if err := view.cluster.checkFence(); err != nil {
 		return err
 	}
-	return s.checkObservedWitness(ctx)
+	return s.checkObservedHighWaterMark(ctx)
 }
 
 func (s *Store) readCluster(ctx context.Context) (clusterView, error) {

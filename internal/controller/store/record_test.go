@@ -61,7 +61,7 @@ func FuzzDecoders(f *testing.F) {
 	require.NoError(f, writer.writer.Flush())
 	f.Add(backup.Bytes())
 	f.Add(connection.Bytes()[recordHeaderSize:])
-	f.Add((&proposal{header: entryHeader{Kind: entryFence}, payload: encodeJSON(Witness{})}).encodeEntry())
+	f.Add((&proposal{header: entryHeader{Kind: entryFence}, payload: encodeJSON(HighWaterMark{})}).encodeEntry())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeFrame(data)
 		_, _ = new(clusterState).applyEntry(&raftpb.Entry{Data: data})

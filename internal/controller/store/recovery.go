@@ -12,7 +12,7 @@ import (
 // Raft assumes that a disk never loses what it has synced. This file removes that assumption. A replica
 // is recovering while its log is behind marker.Floor: it stores what a leader sends, but it does not vote,
 // campaign or answer. Three high-water marks detect a rollback, each covering the loss of the one before it:
-// the marker (checkMarker), the peers' records (checkPeerRecord) and the PoPs (CheckWitness).
+// the marker (checkMarker), the peers' records (checkPeerRecord) and the PoPs (CheckHighWaterMark).
 
 func (s *Store) isRecovering() bool {
 	return !s.marker.IsComplete || s.position.compareLog(s.marker.Floor) < 0

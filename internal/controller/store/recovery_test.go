@@ -152,7 +152,7 @@ func TestCorruptLogIsPreservedAndNotServed(t *testing.T) {
 	})
 }
 
-func TestWitnessFencesARolledBackCluster(t *testing.T) {
+func TestHighWaterMarkFencesARolledBackCluster(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		leader, followers := c.waitForLeader()
 		c.writeValues(leader, "a")
@@ -163,15 +163,15 @@ func TestWitnessFencesARolledBackCluster(t *testing.T) {
 		}
 		rollBack := c.copyFiles(paths...)
 		c.writeValues(leader, "b")
-		witness := Witness{Term: c.getReplica(leader).Status().Term, Revision: 2}
+		highWaterMark := HighWaterMark{Term: c.getReplica(leader).Status().Term, Revision: 2}
 		require.EqualValues(t, 1, c.getReplica(followers[0]).machine.Revision())
-		require.NoError(t, c.getReplica(followers[0]).CheckWitness(t.Context(), witness), "a lagging replica is not a rollback")
+		require.NoError(t, c.getReplica(followers[0]).CheckHighWaterMark(t.Context(), highWaterMark), "a lagging replica is not a rollback")
 
 		c.killReplicas(c.ids...)
 		rollBack()
 		c.startReplicas(c.ids...)
 		c.waitForLeader()
-		require.ErrorIs(t, c.getReplica(followers[0]).CheckWitness(t.Context(), witness), ErrFenced)
+		require.ErrorIs(t, c.getReplica(followers[0]).CheckHighWaterMark(t.Context(), highWaterMark), ErrFenced)
 		c.killReplicas(c.ids...)
 		c.startReplicas(c.ids...)
 		c.requireRefusals(c.ids...)
@@ -182,7 +182,7 @@ func TestWitnessFencesARolledBackCluster(t *testing.T) {
 		c.killReplicas(c.ids...)
 		c.restoreReplica(2, backup.Bytes())
 		c.requireValues([]uint64{2}, "a")
-		require.NoError(t, c.getReplica(2).CheckWitness(t.Context(), witness))
+		require.NoError(t, c.getReplica(2).CheckHighWaterMark(t.Context(), highWaterMark))
 	})
 }
 
@@ -225,25 +225,25 @@ func TestRolledBackReplicaDoesNotVoteTwice(t *testing.T) {
 	})
 }
 
-// Only the witness knows of the rollback, and the damaged replica cannot hear it.
+// Only the high-water mark knows of the rollback, and the damaged replica cannot hear it.
 func TestReplicaVotesOnlyAfterAMajorityHasCheckedIt(t *testing.T) {
 	runCluster(t, clusterOptions{replicaCount: 5}, func(_ *testing.T, c *testCluster) {
 		leader, followers := c.waitForLeader()
-		candidate, witness, damaged := followers[0], followers[1], followers[2]
+		candidate, highWaterMark, damaged := followers[0], followers[1], followers[2]
 		time.Sleep(2 * retryInterval)
 		c.cutBothWays(candidate, damaged)
 		rollBack := c.copyFiles(c.getMarkerPath(damaged), c.getLogPath(damaged))
 		c.writeValues(leader, "a")
 		time.Sleep(2 * retryInterval)
-		c.killReplicas(candidate, witness)
+		c.killReplicas(candidate, highWaterMark)
 		c.writeValues(leader, "b")
 		c.killReplicas(c.ids...)
 		rollBack()
 		c.healPartitions()
-		c.cutBothWays(witness, damaged)
-		c.startReplicas(candidate, damaged, witness)
-		// The witness passed its own check before the others failed.
-		c.getReplica(witness).postEvent(func() { c.getReplica(witness).isVerified = true })
+		c.cutBothWays(highWaterMark, damaged)
+		c.startReplicas(candidate, damaged, highWaterMark)
+		// The high-water mark passed its own check before the others failed.
+		c.getReplica(highWaterMark).postEvent(func() { c.getReplica(highWaterMark).isVerified = true })
 		c.requireRefusals(candidate)
 		c.healPartitions()
 		c.startReplicas(leader, followers[3])

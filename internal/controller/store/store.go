@@ -33,8 +33,8 @@ type Store struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 
-	witnessMutex   sync.Mutex
-	highestWitness Witness
+	highWaterMarkMutex   sync.Mutex
+	highestHighWaterMark HighWaterMark
 
 	// The remaining fields belong to the event loop.
 	node  *raft.RawNode

@@ -74,14 +74,14 @@ type Leadership struct {
 	Term       uint64
 }
 
-// Witness is the newest output of the cluster that a node outside it holds.
-type Witness struct {
+// HighWaterMark is the newest output of the cluster that a node outside it holds.
+type HighWaterMark struct {
 	Generation uint8  `json:"generation"`
 	Term       uint64 `json:"term"`
 	Revision   uint64 `json:"revision"`
 }
 
-// Options configures a replica. Software, OnLeadership and HasAllWitnesses are optional.
+// Options configures a replica. Software, OnLeadership and HasAllHighWaterMarks are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
@@ -97,9 +97,9 @@ type Options struct {
 	// OnLeadership runs in its own goroutine once this replica leads and has applied every earlier
 	// write. Its context ends with the leadership, and it must then return. Calls never overlap.
 	OnLeadership func(context.Context, Leadership)
-	// HasAllWitnesses reports whether every PoP has been passed to ObserveWitness. It must not block.
-	HasAllWitnesses func() bool
-	Logger          *slog.Logger
+	// HasAllHighWaterMarks reports whether every PoP has been passed to ObserveHighWaterMark. It must not block.
+	HasAllHighWaterMarks func() bool
+	Logger               *slog.Logger
 }
 
 // State is the role of a replica, or the reason why it has none.

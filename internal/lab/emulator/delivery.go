@@ -88,25 +88,25 @@ func (s *shard) newBundleWriter(host int) underlay.BundleWriter {
 }
 
 // sendDelivery sends each datagram from its source's advertised address, and consecutive ones of a link
-// as a GSO train. d may be nil.
+// as a GSO batch. d may be nil.
 func (s *shard) sendDelivery(d *delivery, buffers *workerBuffers) {
 	if d == nil {
 		return
 	}
 	for rest := range slices.Chunk(d.datagrams, sendBatchSize) {
-		for freeBuffer := buffers.trains[:0]; len(rest) > 0; {
-			train := rest[:measureTrain(rest)]
-			rest = rest[len(train):]
-			link, data := train[0].link, train[0].payload
-			if len(train) > 1 {
-				for _, segment := range train {
+		for freeBuffer := buffers.batches[:0]; len(rest) > 0; {
+			batch := rest[:measureBatch(rest)]
+			rest = rest[len(batch):]
+			link, data := batch[0].link, batch[0].payload
+			if len(batch) > 1 {
+				for _, segment := range batch {
 					freeBuffer = append(freeBuffer, segment.payload...)
 				}
 				data, freeBuffer = freeBuffer, freeBuffer[len(freeBuffer):]
 			}
 			buffers.writer.Add(s.sockets[int(link.sourcePortIndex.Load())*len(s.sockets)/underlay.AdvertisedPortCount], &mmsg.Message{
 				Data:        data,
-				SegmentSize: len(train[0].payload),
+				SegmentSize: len(batch[0].payload),
 				Local:       s.plan.GetAdvertisedAddress(link.source, link.provider).Addr(),
 				Remote:      link.getDeliveryAddress(s.plan),
 			})
@@ -116,9 +116,9 @@ func (s *shard) sendDelivery(d *delivery, buffers *workerBuffers) {
 	d.sentTime.Store(int64(evidence.ReadClock()))
 }
 
-// measureTrain returns how many leading datagrams can be one train: they have the same link and
+// measureBatch returns how many leading datagrams can be one batch: they have the same link and
 // size, except that the last may be shorter. The kernel steers them all by the first, so that must not be deferrable.
-func measureTrain(datagrams []*datagram) int {
+func measureBatch(datagrams []*datagram) int {
 	link, segmentSize := datagrams[0].link, len(datagrams[0].payload)
 	length := 1
 	for length < min(len(datagrams), udpio.MaxSegmentCount) && datagrams[length].link == link && !wire.IsDeferrable(datagrams[0].payload) &&

@@ -195,7 +195,7 @@ func TestRebindChangesPortAndClosesOldMapping(t *testing.T) {
 	site.expectText("new mapping")
 }
 
-func TestTrainArrivesAsItsDatagrams(t *testing.T) {
+func TestBatchArrivesAsItsDatagrams(t *testing.T) {
 	emulator := openEmulator(t)
 	runEmulator(t, emulator)
 	receiver := openNode(t, emulator, newPoP(4), 0)

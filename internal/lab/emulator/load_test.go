@@ -77,7 +77,7 @@ type load struct {
 	popCount, providerCount    int
 	workerCount                int
 	datagramsPerSecond         int
-	datagramBytes, trainLength int
+	datagramBytes, batchLength int
 }
 
 // BenchmarkLoad runs each load for loadDuration. The largest needs about 24 cores.
@@ -87,7 +87,7 @@ func BenchmarkLoad(b *testing.B) {
 		{"light", 120, 4, 4, 200_000, 200, 1},
 		{"full-scale", 120, 4, 10, 600_000, 200, 1},
 		{"peak", 120, 4, 12, 800_000, 200, 1},
-		{"trains", 2, 1, 2, 850_000, 1472, udpio.MaxSegmentCount},
+		{"batches", 2, 1, 2, 850_000, 1472, udpio.MaxSegmentCount},
 	} {
 		b.Run(load.name, func(b *testing.B) {
 			for b.Loop() {
@@ -169,8 +169,8 @@ func (l load) openWorker(b *testing.B, plan underlay.AddressPlan, workerIndex in
 func (w *loadWorker) exchangeDatagrams(sentCount, deliveredCount *atomic.Int64) {
 	const drainDuration = 500 * time.Millisecond
 	var writer mmsg.Writer
-	reader, data := mmsg.NewReader(256, mmsg.MaxMessageSize), make([]byte, w.datagramBytes*w.trainLength)
-	messagesPerSecond := float64(w.datagramsPerSecond) / float64(w.trainLength*w.workerCount)
+	reader, data := mmsg.NewReader(256, mmsg.MaxMessageSize), make([]byte, w.datagramBytes*w.batchLength)
+	messagesPerSecond := float64(w.datagramsPerSecond) / float64(w.batchLength*w.workerCount)
 	messageCount, receivedBytes := 0, 0
 	for startTime := time.Now(); time.Since(startTime) < loadDuration+drainDuration; w.poller.Sleep(250 * time.Microsecond) {
 		for elapsed := time.Since(startTime); elapsed < loadDuration && float64(messageCount) < elapsed.Seconds()*messagesPerSecond; messageCount++ {
@@ -192,6 +192,6 @@ func (w *loadWorker) exchangeDatagrams(sentCount, deliveredCount *atomic.Int64) 
 			}
 		}
 	}
-	sentCount.Add(int64(messageCount * w.trainLength))
+	sentCount.Add(int64(messageCount * w.batchLength))
 	deliveredCount.Add(int64(receivedBytes / w.datagramBytes))
 }

@@ -55,7 +55,7 @@ func (p *pipeline) findLink(sourceAddress, destinationAddress [4]byte) *link {
 	return found
 }
 
-// acceptMessage takes in a datagram or train that reached an advertised port at entryTime.
+// acceptMessage takes in a datagram or batch that reached an advertised port at entryTime.
 func (p *pipeline) acceptMessage(message *mmsg.Message, portIndex int, entryTime time.Duration) (datagramCount int) {
 	link := p.findLink(message.Remote.Addr().As4(), message.Local.As4())
 	if link == nil {

@@ -19,9 +19,9 @@ const takeoverDelay = time.Millisecond
 
 // workerBuffers serve one shard after another, and so stay in the cache.
 type workerBuffers struct {
-	reader *mmsg.Reader
-	writer mmsg.Writer
-	trains [sendBatchSize * wire.UnderlayMTU]byte
+	reader  *mmsg.Reader
+	writer  mmsg.Writer
+	batches [sendBatchSize * wire.UnderlayMTU]byte
 }
 
 // runWorker waits in the kernel, not in the Go runtime's poller: there, one busy worker can keep the

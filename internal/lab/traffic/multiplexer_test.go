@@ -20,13 +20,13 @@ import (
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
-// exchangeTrain returns the source address that receiver saw.
-func exchangeTrain(t *testing.T, sender, receiver udpio.Conn, destination netip.AddrPort, size int) (source netip.AddrPort) {
+// exchangeBatch returns the source address that receiver saw.
+func exchangeBatch(t *testing.T, sender, receiver udpio.Conn, destination netip.AddrPort, size int) (source netip.AddrPort) {
 	t.Helper()
 	const segmentSize = 1400
-	train := bytes.Repeat([]byte(destination.String()), size)[:size]
-	expected := slices.Collect(slices.Chunk(train, segmentSize))
-	require.Zero(t, sender.Send([]udpio.Message{{Data: train, SegmentSize: segmentSize, Remote: destination}}))
+	batch := bytes.Repeat([]byte(destination.String()), size)[:size]
+	expected := slices.Collect(slices.Chunk(batch, segmentSize))
+	require.Zero(t, sender.Send([]udpio.Message{{Data: batch, SegmentSize: segmentSize, Remote: destination}}))
 	var received [][]byte
 	for deadline := time.Now().Add(30 * time.Second); len(received) < len(expected) && time.Now().Before(deadline); {
 		messages, err := receiver.Receive(time.Second)
@@ -67,15 +67,15 @@ func TestHostedSitesKeepTheirOwnAddresses(t *testing.T) {
 	require.NoError(t, err)
 	for _, index := range []int{1, 3} {
 		site := host.openConn(index, 1)
-		original := exchangeTrain(t, site, pop, popAddress, twoBundlesSize)
+		original := exchangeBatch(t, site, pop, popAddress, twoBundlesSize)
 		assert.Equal(t, addresses.GetAdvertisedAddress(underlay.Endpoint{Kind: underlay.KindSite, Index: index}, provider), original)
-		assert.Equal(t, popAddress, exchangeTrain(t, pop, site, original, twoBundlesSize))
+		assert.Equal(t, popAddress, exchangeBatch(t, pop, site, original, twoBundlesSize))
 
 		require.NoError(t, relay.SetFaults([]underlay.Fault{{Event: rebind, Sites: []int{index}}}))
-		rebound := exchangeTrain(t, site, pop, popAddress, 100)
+		rebound := exchangeBatch(t, site, pop, popAddress, 100)
 		assert.Equal(t, netip.AddrPortFrom(original.Addr(), original.Port()+1), rebound)
 		pop.Send([]udpio.Message{{Data: []byte("old mapping"), Remote: original}})
-		exchangeTrain(t, pop, site, rebound, 100)
+		exchangeBatch(t, pop, site, rebound, 100)
 	}
 	assert.Zero(t, relay.CollectHealth().SocketDrops)
 
@@ -88,7 +88,7 @@ func TestHostedSitesKeepTheirOwnAddresses(t *testing.T) {
 	}
 	host.writer.Flush()
 	host.writerMutex.Unlock()
-	exchangeTrain(t, host.openConn(1, 1), pop, popAddress, 100)
+	exchangeBatch(t, host.openConn(1, 1), pop, popAddress, 100)
 	assert.EqualValues(t, 7, relay.CollectHealth().SocketDrops)
 }
 

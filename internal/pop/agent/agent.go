@@ -62,9 +62,9 @@ type Agent struct {
 	// mutex also serializes the updates of the node.
 	mutex sync.Mutex
 	// leader is the only session whose updates are applied.
-	leader  *session
-	table   *route.Table
-	witness *controlv1.Witness
+	leader        *session
+	table         *route.Table
+	highWaterMark *controlv1.HighWaterMark
 	// needsSnapshot is set when the leader encodes the held objects differently, as another build may.
 	needsSnapshot bool
 }
@@ -81,10 +81,10 @@ func New(options Options) *Agent {
 }
 
 func (a *Agent) restoreState() (err error) {
-	if a.witness, err = a.storage.loadWitness(); a.witness == nil {
+	if a.highWaterMark, err = a.storage.loadHighWaterMark(); a.highWaterMark == nil {
 		return err
 	}
-	config, err := a.storage.loadConfig(a.witness.ConfigVersion)
+	config, err := a.storage.loadConfig(a.highWaterMark.ConfigVersion)
 	if err != nil {
 		return err
 	}

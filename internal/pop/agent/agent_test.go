@@ -179,23 +179,23 @@ func TestPoPWithUnusableDiskWaitsForController(t *testing.T) {
 				assert.Nil(t, pop.table.Load())
 				time.Sleep(time.Second)
 				requireState(t, pop, 2, 1, 1)
-				assert.Equal(t, &store.Witness{Term: 1, Revision: 2}, cluster.lastWitness.Load())
+				assert.Equal(t, &store.HighWaterMark{Term: 1, Revision: 2}, cluster.lastHighWaterMark.Load())
 			})
 		})
 	}
 }
 
-func TestForgedWitnessIsIgnored(t *testing.T) {
+func TestForgedHighWaterMarkIsIgnored(t *testing.T) {
 	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
 		pop.stop()
-		pop.agent.witness.Term = 99
-		require.NoError(t, os.WriteFile(pop.agent.storage.getWitnessPath(), encodeRecord(pop.agent.witness), 0o600))
-		cluster.lastWitness.Store(nil)
+		pop.agent.highWaterMark.Term = 99
+		require.NoError(t, os.WriteFile(pop.agent.storage.getHighWaterMarkPath(), encodeRecord(pop.agent.highWaterMark), 0o600))
+		cluster.lastHighWaterMark.Store(nil)
 		cluster.addSite()
 		cluster.startPoP(pop)
 		time.Sleep(convergenceTime)
 		requireState(t, pop, 2, 1, 1)
-		assert.Nil(t, cluster.lastWitness.Load())
+		assert.Nil(t, cluster.lastHighWaterMark.Load())
 	})
 }
 

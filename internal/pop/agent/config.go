@@ -16,11 +16,11 @@ func (a *Agent) GetConfig() *revision.Config { return a.config.Load() }
 func (a *Agent) AdoptConfig(config *revision.Config) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	witness, err := config.ParseWitness()
+	highWaterMark, err := config.ParseHighWaterMark()
 	if err != nil || !config.Version().IsAfter(a.GetConfig().Version()) {
 		return err
 	}
-	return a.replaceConfig(config, witness)
+	return a.replaceConfig(config, highWaterMark)
 }
 
 // RequestConfirmation implements spread.Store.
@@ -38,7 +38,7 @@ func (a *Agent) IsConfirmed() bool {
 }
 
 // replaceConfig gives the node only what has changed, also when config came as a snapshot.
-func (a *Agent) replaceConfig(config *revision.Config, witness *controlv1.Witness) error {
+func (a *Agent) replaceConfig(config *revision.Config, highWaterMark *controlv1.HighWaterMark) error {
 	previous := a.GetConfig()
 	difference := config.BuildDifference(previous)
 	if config.GetStatus() != previous.GetStatus() {
@@ -47,8 +47,8 @@ func (a *Agent) replaceConfig(config *revision.Config, witness *controlv1.Witnes
 		}
 	}
 	a.config.Store(config)
-	a.witness = witness
-	a.storage.storeConfig(config, difference, witness)
+	a.highWaterMark = highWaterMark
+	a.storage.storeConfig(config, difference, highWaterMark)
 	return nil
 }
 
@@ -76,5 +76,5 @@ func (s *session) applyLeaderConfig(message *controlv1.ControllerMessage) error 
 	if s.leaderConfig = next; s.GetConfig().Version().IsAfter(next.Version()) {
 		return nil
 	}
-	return s.replaceConfig(next, message.Witness)
+	return s.replaceConfig(next, message.HighWaterMark)
 }

@@ -41,7 +41,7 @@ func TestPeerRevisionIsStoredAndLeaderContinuesFromIt(t *testing.T) {
 		require.NoError(t, pop.agent.AdoptConfig(peer.agent.GetConfig()))
 		pop.stop()
 		requireState(t, cluster.startPoP(pop), 5, 1, 1)
-		assert.EqualValues(t, 5, pop.agent.getWitness().ConfigVersion.Revision)
+		assert.EqualValues(t, 5, pop.agent.getHighWaterMark().ConfigVersion.Revision)
 		assert.NoError(t, revision.VerifySignature(cluster.authority.Verifier(), pop.agent.GetConfig().BuildHeader()))
 	})
 }
@@ -85,7 +85,7 @@ func TestFollowerFetchesNewestSignedConfig(t *testing.T) {
 		otherAuthority, err := pki.NewAuthority()
 		require.NoError(t, err)
 		foreign, _ := applyUpdate(t, &revision.Config{}, &vasterlinev1.ConfigUpdate{Revision: 2 * siteCount})
-		foreign, err = foreign.Sign(otherAuthority, &controlv1.Witness{})
+		foreign, err = foreign.Sign(otherAuthority, &controlv1.HighWaterMark{})
 		require.NoError(t, err)
 		require.NoError(t, pop.agent.AdoptConfig(foreign))
 		for range siteCount - 1 {

@@ -87,7 +87,7 @@ func BenchmarkStorageWith9000Sites(b *testing.B) {
 		config = next
 		return func(b *testing.B) {
 			for b.Loop() {
-				s.storeConfig(next, encoded, &controlv1.Witness{})
+				s.storeConfig(next, encoded, &controlv1.HighWaterMark{})
 				require.NoError(b, s.writeConfig())
 			}
 		}

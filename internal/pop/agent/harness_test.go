@@ -43,7 +43,7 @@ type testCluster struct {
 	isIsolated, isRevoked    [256]atomic.Bool
 	sentBytes, receivedBytes [256]atomic.Int64
 	isFirstProviderDown      atomic.Bool
-	lastWitness              atomic.Pointer[store.Witness]
+	lastHighWaterMark        atomic.Pointer[store.HighWaterMark]
 
 	mutex   sync.Mutex
 	sites   []*vasterlinev1.Object
@@ -114,10 +114,10 @@ func (c *testCluster) Members() []store.Member {
 	return slices.Clone(c.members)
 }
 
-func (*testCluster) ObserveWitness(store.Witness) {}
+func (*testCluster) ObserveHighWaterMark(store.HighWaterMark) {}
 
-func (c *testCluster) CheckWitness(_ context.Context, witness store.Witness) error {
-	c.lastWitness.Store(&witness)
+func (c *testCluster) CheckHighWaterMark(_ context.Context, highWaterMark store.HighWaterMark) error {
+	c.lastHighWaterMark.Store(&highWaterMark)
 	return nil
 }
 

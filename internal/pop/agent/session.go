@@ -52,8 +52,8 @@ type session struct {
 	subscribedVersion wire.ConfigVersion
 	// downPorts has a bit for each provider that was down in the last report. Only the sender uses it.
 	downPorts uint32
-	// sentWitness is the one in the last hello. Only the sender uses it.
-	sentWitness *controlv1.Witness
+	// sentHighWaterMark is the one in the last hello. Only the sender uses it.
+	sentHighWaterMark *controlv1.HighWaterMark
 }
 
 func (a *Agent) runSession(ctx context.Context, conn net.Conn, logger *slog.Logger) error {
@@ -101,7 +101,7 @@ func (s *session) sendMessages(ctx context.Context) error {
 		message := &controlv1.PopMessage{ConfirmationId: s.requestedConfirmation.Load()}
 		if interval = heartbeatInterval; reportChanges != nil {
 			interval, message.Kind = reportInterval, &controlv1.PopMessage_Report{Report: s.buildReport()}
-		} else if s.getWitness() != s.sentWitness {
+		} else if s.getHighWaterMark() != s.sentHighWaterMark {
 			message = s.buildHello(nil)
 		}
 		if err := transport.WriteMessage(s.conn, message); err != nil {
@@ -195,8 +195,8 @@ func (s *session) followLeader(leadership *controlv1.Leadership) (*controlv1.Sub
 	}
 	s.leader, s.leadership = s, leadership
 	s.logger.Info("following the leader", "generation", leadership.Generation, "term", leadership.Term)
-	subscription := &controlv1.Subscription{Term: leadership.Term, Witness: s.witness}
-	s.leaderConfig, s.subscribedVersion = &revision.Config{}, wire.NewConfigVersion(s.witness.GetConfigVersion())
+	subscription := &controlv1.Subscription{Term: leadership.Term, HighWaterMark: s.highWaterMark}
+	s.leaderConfig, s.subscribedVersion = &revision.Config{}, wire.NewConfigVersion(s.highWaterMark.GetConfigVersion())
 	if held := s.GetConfig(); !held.IsEmpty() && !s.needsSnapshot {
 		s.leaderConfig, subscription.ConfigVersion = held, held.BuildHeader().GetVersion()
 	}

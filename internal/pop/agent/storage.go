@@ -24,8 +24,8 @@ import (
 const (
 	configFile = "config.log"
 	routesFile = "routes.pb"
-	// witnessFile is in the credentials directory, so that it exposes a rolled-back data directory.
-	witnessFile = "witness"
+	// highWaterMarkFile is in the credentials directory, so that it exposes a rolled-back data directory.
+	highWaterMarkFile = "witness"
 
 	// syncInterval bounds the rate of fsync calls, and what a power loss can discard.
 	syncInterval = 2 * time.Second
@@ -42,8 +42,8 @@ type storage struct {
 
 	mutex sync.Mutex
 	log   configLog
-	// witness is nil when it and log have been written.
-	witness *controlv1.Witness
+	// highWaterMark is nil when it and log have been written.
+	highWaterMark *controlv1.HighWaterMark
 	// deferred holds the latest write of each kind until the next syncInterval ends.
 	deferred map[string]func() error
 }
@@ -57,21 +57,21 @@ func newStorage(options Options) *storage {
 
 func (s *storage) getConfigPath() string { return filepath.Join(s.options.DataDirectory, configFile) }
 
-func (s *storage) getWitnessPath() string {
-	return filepath.Join(s.options.CredentialsDirectory, witnessFile)
+func (s *storage) getHighWaterMarkPath() string {
+	return filepath.Join(s.options.CredentialsDirectory, highWaterMarkFile)
 }
 
-// loadWitness returns nil and no error if the PoP has never had a configuration.
-func (s *storage) loadWitness() (*controlv1.Witness, error) {
-	data, err := os.ReadFile(s.getWitnessPath())
+// loadHighWaterMark returns nil and no error if the PoP has never had a configuration.
+func (s *storage) loadHighWaterMark() (*controlv1.HighWaterMark, error) {
+	data, err := os.ReadFile(s.getHighWaterMarkPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	witness := &controlv1.Witness{}
-	if _, ok := parseRecord(data, witness); !ok {
-		return nil, errors.Join(err, fmt.Errorf("%s is damaged", s.getWitnessPath()))
+	highWaterMark := &controlv1.HighWaterMark{}
+	if _, ok := parseRecord(data, highWaterMark); !ok {
+		return nil, errors.Join(err, fmt.Errorf("%s is damaged", s.getHighWaterMarkPath()))
 	}
-	return witness, nil
+	return highWaterMark, nil
 }
 
 // loadConfig refuses a configuration older than held: it could undo a revocation, a deny rule or
@@ -99,11 +99,11 @@ func (s *storage) loadRoutes() (*route.Table, error) {
 	return route.Unmarshal(data)
 }
 
-// storeConfig writes update, which has led to config, and witness at once, without waiting for syncInterval.
-func (s *storage) storeConfig(config *revision.Config, update *controlv1.SignedConfig, witness *controlv1.Witness) {
+// storeConfig writes update, which has led to config, and high-water mark at once, without waiting for syncInterval.
+func (s *storage) storeConfig(config *revision.Config, update *controlv1.SignedConfig, highWaterMark *controlv1.HighWaterMark) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.witness = witness
+	s.highWaterMark = highWaterMark
 	s.log.appendUpdate(config, update)
 	s.wakeWriter()
 }
@@ -172,14 +172,14 @@ func (s *storage) reportError(kind string, err error) {
 	}
 }
 
-// writeConfig writes the witness after the log, so a crash between the two leaves a usable log. It
-// overwrites the witness in place, which works on a full disk and then marks the log as stale.
+// writeConfig writes the high-water mark after the log, so a crash between the two leaves a usable log. It
+// overwrites the high-water mark in place, which works on a full disk and then marks the log as stale.
 func (s *storage) writeConfig() (err error) {
 	s.mutex.Lock()
-	witness := s.witness
+	highWaterMark := s.highWaterMark
 	data, isSnapshot := s.log.takeUnwritten()
 	s.mutex.Unlock()
-	if witness == nil {
+	if highWaterMark == nil {
 		return nil
 	}
 	if isSnapshot {
@@ -187,17 +187,17 @@ func (s *storage) writeConfig() (err error) {
 	} else {
 		err = writeInPlace(s.getConfigPath(), os.O_APPEND, data)
 	}
-	err = errors.Join(err, writeInPlace(s.getWitnessPath(), os.O_CREATE, encodeRecord(witness)))
+	err = errors.Join(err, writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, encodeRecord(highWaterMark)))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
 		s.log.requireSnapshot()
-	} else if s.witness == witness {
-		s.witness = nil
+	} else if s.highWaterMark == highWaterMark {
+		s.highWaterMark = nil
 	}
 	s.deferred["fsync"] = func() error {
-		return errors.Join(statefile.Sync(s.getConfigPath()), statefile.Sync(s.getWitnessPath()))
+		return errors.Join(statefile.Sync(s.getConfigPath()), statefile.Sync(s.getHighWaterMarkPath()))
 	}
 	return err
 }

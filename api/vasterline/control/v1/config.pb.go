@@ -116,9 +116,9 @@ type ConfigSignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The root of a SHA-256 hash tree over all encoded objects.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The encoded Witness of the revision.
-	Witness []byte `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
-	// The CA's ECDSA signature of the generation, revision, digest and witness, in ASN.1.
+	// The encoded HighWaterMark of the revision.
+	HighWaterMark []byte `protobuf:"bytes,2,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
+	// The CA's ECDSA signature of the generation, revision, digest and high-water mark, in ASN.1.
 	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -161,9 +161,9 @@ func (x *ConfigSignature) GetDigest() []byte {
 	return nil
 }
 
-func (x *ConfigSignature) GetWitness() []byte {
+func (x *ConfigSignature) GetHighWaterMark() []byte {
 	if x != nil {
-		return x.Witness
+		return x.HighWaterMark
 	}
 	return nil
 }
@@ -267,10 +267,10 @@ const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\fR\adeleted\x12\x10\n" +
 	"\x03put\x18\x05 \x03(\fR\x03put\x12D\n" +
-	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\"Y\n" +
+	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\"g\n" +
 	"\x0fConfigSignature\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
-	"\awitness\x18\x02 \x01(\fR\awitness\x12\x14\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
+	"\x0fhigh_water_mark\x18\x02 \x01(\fR\rhighWaterMark\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\"\xd9\x01\n" +
 	"\x10AssignmentUpdate\x129\n" +
 	"\n" +

@@ -218,13 +218,13 @@ func (*PopMessage_HeldConfig) isPopMessage_Kind() {}
 
 func (*PopMessage_Hello) isPopMessage_Kind() {}
 
-// Hello is a PoP's first message to every replica. It is repeated when the witness changes.
+// Hello is a PoP's first message to every replica. It is repeated when the high-water mark changes.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first.
 	Software *v1.Software `protobuf:"bytes,1,opt,name=software,proto3" json:"software,omitempty"`
 	// The newest that the PoP has received.
-	Witness       *Witness `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
+	HighWaterMark *HighWaterMark `protobuf:"bytes,2,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,9 +266,9 @@ func (x *Hello) GetSoftware() *v1.Software {
 	return nil
 }
 
-func (x *Hello) GetWitness() *Witness {
+func (x *Hello) GetHighWaterMark() *HighWaterMark {
 	if x != nil {
-		return x.Witness
+		return x.HighWaterMark
 	}
 	return nil
 }
@@ -283,7 +283,7 @@ type Subscription struct {
 	// The whole installed table, if there is one.
 	InstalledRoutes *RouteUpdate `protobuf:"bytes,3,opt,name=installed_routes,json=installedRoutes,proto3" json:"installed_routes,omitempty"`
 	// The newest that the PoP has received.
-	Witness       *Witness `protobuf:"bytes,4,opt,name=witness,proto3" json:"witness,omitempty"`
+	HighWaterMark *HighWaterMark `protobuf:"bytes,4,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,9 +339,9 @@ func (x *Subscription) GetInstalledRoutes() *RouteUpdate {
 	return nil
 }
 
-func (x *Subscription) GetWitness() *Witness {
+func (x *Subscription) GetHighWaterMark() *HighWaterMark {
 	if x != nil {
-		return x.Witness
+		return x.HighWaterMark
 	}
 	return nil
 }
@@ -353,9 +353,9 @@ type ControllerMessage struct {
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	Config     *SignedConfig          `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// The version that `config` applies to, unless that is full.
-	ConfigBase *ConfigVersion `protobuf:"bytes,3,opt,name=config_base,json=configBase,proto3" json:"config_base,omitempty"`
-	Witness    *Witness       `protobuf:"bytes,4,opt,name=witness,proto3" json:"witness,omitempty"`
-	Routes     *RouteUpdate   `protobuf:"bytes,5,opt,name=routes,proto3" json:"routes,omitempty"`
+	ConfigBase    *ConfigVersion `protobuf:"bytes,3,opt,name=config_base,json=configBase,proto3" json:"config_base,omitempty"`
+	HighWaterMark *HighWaterMark `protobuf:"bytes,4,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
+	Routes        *RouteUpdate   `protobuf:"bytes,5,opt,name=routes,proto3" json:"routes,omitempty"`
 	// All members, when they have changed.
 	Replicas []*ReplicaEndpoint `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The PoP's renewed certificate, as DER.
@@ -424,9 +424,9 @@ func (x *ControllerMessage) GetConfigBase() *ConfigVersion {
 	return nil
 }
 
-func (x *ControllerMessage) GetWitness() *Witness {
+func (x *ControllerMessage) GetHighWaterMark() *HighWaterMark {
 	if x != nil {
-		return x.Witness
+		return x.HighWaterMark
 	}
 	return nil
 }
@@ -752,8 +752,8 @@ func (x *ConfigVersion) GetRevision() uint64 {
 	return 0
 }
 
-// Witness proves that the cluster once reached a term and revision.
-type Witness struct {
+// HighWaterMark proves that the cluster once reached a term and revision.
+type HighWaterMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ConfigVersion *ConfigVersion         `protobuf:"bytes,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -764,20 +764,20 @@ type Witness struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *HighWaterMark) Reset() {
+	*x = HighWaterMark{}
 	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *HighWaterMark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*HighWaterMark) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *HighWaterMark) ProtoReflect() protoreflect.Message {
 	mi := &file_vasterline_control_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -789,26 +789,26 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use HighWaterMark.ProtoReflect.Descriptor instead.
+func (*HighWaterMark) Descriptor() ([]byte, []int) {
 	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Witness) GetConfigVersion() *ConfigVersion {
+func (x *HighWaterMark) GetConfigVersion() *ConfigVersion {
 	if x != nil {
 		return x.ConfigVersion
 	}
 	return nil
 }
 
-func (x *Witness) GetTerm() uint64 {
+func (x *HighWaterMark) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Witness) GetMac() []byte {
+func (x *HighWaterMark) GetMac() []byte {
 	if x != nil {
 		return x.Mac
 	}
@@ -952,23 +952,23 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"heldConfig\x124\n" +
 	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05hello\x12'\n" +
 	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationIdB\x06\n" +
-	"\x04kind\"v\n" +
+	"\x04kind\"\x8a\x01\n" +
 	"\x05Hello\x123\n" +
-	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x128\n" +
-	"\awitness\x18\x02 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\"\xf8\x01\n" +
+	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x12L\n" +
+	"\x0fhigh_water_mark\x18\x02 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\x8c\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
-	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x128\n" +
-	"\awitness\x18\x04 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\"\x9a\x05\n" +
+	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x12L\n" +
+	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xae\x05\n" +
 	"\x11ControllerMessage\x12A\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2!.vasterline.control.v1.LeadershipR\n" +
 	"leadership\x12;\n" +
 	"\x06config\x18\x02 \x01(\v2#.vasterline.control.v1.SignedConfigR\x06config\x12E\n" +
 	"\vconfig_base\x18\x03 \x01(\v2$.vasterline.control.v1.ConfigVersionR\n" +
-	"configBase\x128\n" +
-	"\awitness\x18\x04 \x01(\v2\x1e.vasterline.control.v1.WitnessR\awitness\x12:\n" +
+	"configBase\x12L\n" +
+	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\x12:\n" +
 	"\x06routes\x18\x05 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x06routes\x12B\n" +
 	"\breplicas\x18\x06 \x03(\v2&.vasterline.control.v1.ReplicaEndpointR\breplicas\x12 \n" +
 	"\vcertificate\x18\a \x01(\fR\vcertificate\x129\n" +
@@ -1002,8 +1002,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"|\n" +
-	"\aWitness\x12K\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x82\x01\n" +
+	"\rHighWaterMark\x12K\n" +
 	"\x0econfig_version\x18\x01 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03mac\x18\x03 \x01(\fR\x03mac\"?\n" +
@@ -1042,7 +1042,7 @@ var file_vasterline_control_v1_session_proto_goTypes = []any{
 	(*TraceResult)(nil),          // 7: vasterline.control.v1.TraceResult
 	(*Leadership)(nil),           // 8: vasterline.control.v1.Leadership
 	(*ConfigVersion)(nil),        // 9: vasterline.control.v1.ConfigVersion
-	(*Witness)(nil),              // 10: vasterline.control.v1.Witness
+	(*HighWaterMark)(nil),        // 10: vasterline.control.v1.HighWaterMark
 	(*ReplicaEndpoint)(nil),      // 11: vasterline.control.v1.ReplicaEndpoint
 	(*Enrollment)(nil),           // 12: vasterline.control.v1.Enrollment
 	(*Report)(nil),               // 13: vasterline.control.v1.Report
@@ -1060,14 +1060,14 @@ var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	14, // 3: vasterline.control.v1.PopMessage.held_config:type_name -> vasterline.control.v1.SignedConfig
 	2,  // 4: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
 	15, // 5: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
-	10, // 6: vasterline.control.v1.Hello.witness:type_name -> vasterline.control.v1.Witness
+	10, // 6: vasterline.control.v1.Hello.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
 	9,  // 7: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
 	16, // 8: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
-	10, // 9: vasterline.control.v1.Subscription.witness:type_name -> vasterline.control.v1.Witness
+	10, // 9: vasterline.control.v1.Subscription.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
 	8,  // 10: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
 	14, // 11: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
 	9,  // 12: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
-	10, // 13: vasterline.control.v1.ControllerMessage.witness:type_name -> vasterline.control.v1.Witness
+	10, // 13: vasterline.control.v1.ControllerMessage.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
 	16, // 14: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
 	11, // 15: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
 	6,  // 16: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
@@ -1076,7 +1076,7 @@ var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	18, // 19: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
 	19, // 20: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
 	0,  // 21: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	9,  // 22: vasterline.control.v1.Witness.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	9,  // 22: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
 	11, // 23: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
