@@ -128,7 +128,10 @@ is in that range, and the surge after a provider's outage takes it further. One 
 | Loss of the default class while stable | Under 1% | 3.6% |
 
 Added delay was over 200 ms at p99 in both, so shedding at 150 ms dropped packets that were only late. There is one limit again, of 500 ms. The
-reaction now has two stages. A busy node only measures less and sheds; detection slows only above 55%. The runs in the tables above all had the first thresholds.
+reaction now has two stages. A busy node only measures less and sheds; detection slows only above 55%.
+
+With that, three runs of 32 s on a faster host were valid and kept every promise. A provider outage had a p99 of 169 to 206 ms, against 192 to 207 ms
+in 0.1.0. The test in virtual time still passes, but **the busy loops were not repeated with these thresholds**.
 
 ### In virtual time
 
