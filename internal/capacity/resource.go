@@ -121,10 +121,9 @@ func (r *resource) getTestedLoad(now time.Duration, loadBps float64) float64 {
 	return max(loadBps, r.getCapacity()*(route.TargetUtilization-r.getSlack()))
 }
 
-// getSlack returns the fraction of the capacity that bulk leaves for the error of the estimate. On a
-// shared link, that error also hides a small cut.
+// getSlack returns the fraction of the capacity that bulk leaves for the error of the estimate.
 func (r *resource) getSlack() float64 {
-	if r.estimate.isReduced() || r.isShared {
+	if r.estimate.isReduced() {
 		return route.MeasuredCapacitySlack
 	}
 	return 0
@@ -159,8 +158,7 @@ func (r *resource) getTotalPadding(now time.Duration) float64 {
 	if r.estimate.isReduced() {
 		return r.getMaxTotalPadding(level)
 	}
-	boost := testBoosts[level] * route.TargetUtilization / (route.TargetUtilization - r.getSlack())
-	return min(r.getTestedLoad(now, loadBps)*boost-loadBps, r.getMaxTotalPadding(level))
+	return min(r.getTestedLoad(now, loadBps)*testBoosts[level]-loadBps, r.getMaxTotalPadding(level))
 }
 
 // getPadding returns this part's portion of getTotalPadding.
@@ -181,7 +179,9 @@ func (r *resource) isBusy() bool { return r.load.getPeak() > r.getCapacity()*bus
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
 	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
-	limitBps := capacityBps*min(utilization, policerUtilization-r.estimate.getSmallCutSlack(now)) - policerMarginBps
+	// The queues of a healthy shared link often look like a small cut, so it has a constant slack instead.
+	slack := sharedSlack*r.getForeignWeight() + r.estimate.getSmallCutSlack(now)*(1-r.getForeignWeight())
+	limitBps := capacityBps*min(utilization, policerUtilization-slack) - policerMarginBps
 	if r.leader != nil {
 		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
 	}

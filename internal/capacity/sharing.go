@@ -19,7 +19,8 @@ import (
 const (
 	// A part with less than idleBps carries only probes.
 	idleBps = 50e3
-
+	// sharedSlack is the fraction of the capacity that bulk leaves for a cut within the error of the bounds.
+	sharedSlack = 0.013
 	// The fitted queue rates of a healthy shared link are at least sharedQueueBias too low.
 	sharedQueueBias = 0.025
 	// sharedBoundError is how much too high a bound may be, because it takes the other parts' load as constant.

@@ -80,19 +80,18 @@ func (n *network) reserveLossProbes() {
 
 // reserveSlack must follow the latency classes too, which may use all of a measured capacity.
 func (n *network) reserveSlack() {
-	reserveIf := func(isUncertain bool, index int) {
-		if isUncertain {
+	reserveIf := func(isMeasured bool, index int) {
+		if isMeasured {
 			n.resources[index].reserveRate(n.resources[index].capacityBps * route.MeasuredCapacitySlack)
 		}
 	}
 	for index := range n.Paths {
-		pairIndex := index / n.ProviderCount
-		reserveIf(n.Paths[index].IsMeasured || n.PoPs[pairIndex/n.popCount].HasMembers || n.PoPs[pairIndex%n.popCount].HasMembers, index)
+		reserveIf(n.Paths[index].IsMeasured, index)
 	}
 	for pop := range n.PoPs {
 		for provider, port := range n.PoPs[pop].Ports[:n.ProviderCount] {
-			reserveIf(port.IsOutboundMeasured || n.PoPs[pop].HasMembers, n.getOutboundIndex(pop, provider))
-			reserveIf(port.IsInboundMeasured || n.PoPs[pop].HasMembers, n.getInboundIndex(pop, provider))
+			reserveIf(port.IsOutboundMeasured, n.getOutboundIndex(pop, provider))
+			reserveIf(port.IsInboundMeasured, n.getInboundIndex(pop, provider))
 		}
 	}
 }

@@ -51,8 +51,6 @@ type PoP struct {
 	// Headless marks a PoP that cannot receive routes. The load of its previous table is counted,
 	// and it gets no new table.
 	Headless bool
-	// HasMembers marks a PoP whose ports and paths several machines share.
-	HasMembers bool
 	// MaxPacketsPerSecond is what its hosts can forward in all, or 0 for no limit.
 	MaxPacketsPerSecond float64
 	Ports               [wire.MaxProviders]Port
