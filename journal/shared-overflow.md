@@ -46,7 +46,21 @@ Of 192 new seeds, 11 have a second over 85% (3 and 8 of 96, on two close version
 5 Mbit/s left; one stayed at 20%. Eight runs needed 1 to 15 s to return to 80% after their cut had ended. In about one of seven failovers a healthy port gets a false
 estimate and runs at 71 to 75% for a while. Once in 24 runs a second was at 67.8%, which fails `TestMembersFillAndShareALink`.
 
-A cut of 4 to 10% is within the error of this measurement. Only a constant slack of about 7 points would cover it.
+That test then passed 108 of 108 runs. Its false estimates do not come from the sums, as we had guessed: no link had a standing queue. After a failover the
+load swings by 5%, and two ordinary tests in a row fit rates that are 4 to 12% too low.
+
+## A constant slack
+
+A cut of 4 to 10% is within the error of this measurement, so we tried treating every shared link as uncertain. Seeds 5000 to 5095, one run each:
+
+| Design | Over 85% | Worst second | Otherwise a mean under 65% | Healthy links |
+| --- | --- | --- | --- | --- |
+| Policed 1.3 points lower (kept) | 8 | 95% | 5 | 81 to 82% |
+| Policed 11 points lower | 3 | 102% | 9 | Not run. The policer would drop planned traffic all the time. |
+| Planned and policed like a measured capacity (23cfd31) | 2 | 90% | 7 | 67 to 77%, and one second at 58% |
+
+Both removed every failure after a small cut, but not those after deep ones. The promise would still be broken, the busiest PoPs would lose a tenth of their bulk,
+and a healthy link fell under 65%. The last design is the one to take up once deep cuts hold.
 
 ## One machine
 
