@@ -4,6 +4,8 @@ Commit a72e8f1 has a switch for each design, set through environment variables, 
 removes them. The machines are 32-core AMD EPYC virtual machines. Cells are the median and range of three
 alternating runs unless they say otherwise.
 
+[peer-owners.md](peer-owners.md) continues this entry. A train is now called a GSO batch, a lane a sequence space, and a runner a pipeline goroutine.
+
 ## What a packet costs
 
 | Operation (busy machine) | ns |

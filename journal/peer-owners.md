@@ -88,6 +88,11 @@ With free user code, kernel and ciphers allow 360,000 packets per CPU-second at 
 381,000 at 3 million on a host where 0.1.0 had 125,000. **So the target of about 320,000 leaves user code almost nothing**, and the estimate that the missing features
 would cost 0.5 µs was too low by a factor of three. Most of their cost is per message, not per packet: a lock, liveness, loss, queue detection and a key per path and worker.
 
+On one host with 1 to 12% steal time, 0.1.0 sustained 550,000 packets a second at 78,000 per CPU-second, and the new code 828,000 at 103,000.
+The throwaway forwarder saturated there at 2.3 million and 294,000, and the new code at 1.1 million and 141,000.
+
+One overloaded core forwards less than with 0.1.0, 100,000 against 144,000. That held packets for up to 16 ms, and sent 2.5 per message instead of 1.4.
+
 The kernel is under half of the cost, so neither AF_XDP nor io_uring was built.
 
 ## Left to try
