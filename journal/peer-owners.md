@@ -48,7 +48,7 @@ before the heap grows, so they need none of the collapses that once lost voice (
 | Reads of 56 messages instead of 128 cost too much | Removed | No change in the sustained rate. They had not helped voice either. |
 | Balancing by queueing delay oscillates | Idle time less delay instead | No change. Kept, since without any balancing one worker lost 8% of 1.2 million. |
 | Faults of huge pages stall a worker | Without them | Worse: 700,000 |
-| Reports stall a worker | Without them | No change |
+| Reports stall a worker | Without them and without huge pages | No gain: 1,050,000 against 1,150,000, with workers that stay busy |
 | | Counting the queues' drops apart from the sockets' | **All drops were in the queues.** Each gave up 64 items a turn, less than the heaviest flow adds. |
 
 With 1,024 items, 1.15 million were sustained and 1.8 million forwarded at saturation. Counting first would have saved three runs.
@@ -94,6 +94,10 @@ The throwaway forwarder saturated there at 2.3 million and 294,000, and the new 
 One overloaded core forwards less than with 0.1.0, 100,000 against 144,000. That held packets for up to 16 ms, and sent 2.5 per message instead of 1.4.
 
 The kernel is under half of the cost, so neither AF_XDP nor io_uring was built.
+
+`bench/peers` was run only with all nodes on four shared cores, twice for each version. One TCP stream reached 5,530 and 5,520 Mbit/s, against 5,890 twice
+with 0.1.0. The round trip at half load had a p99 of 4.6 and 4.2 ms, against 1.8 and 2.2. Packet rates and the idle round trip overlapped.
+Neither loss was traced, and the edge has changed too since 0.1.0.
 
 ## Left to try
 
