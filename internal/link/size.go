@@ -31,8 +31,8 @@ const (
 // sizeDetector finds an MTU-limited path: one that delivers small datagrams and drops full-size ones.
 type sizeDetector struct {
 	nextProbeAt, lastProbeAt time.Duration
-	// passedAt is when a probe was last known to have arrived.
-	passedAt time.Duration
+	// passedAt is the send time of the latest datagram of this size that arrived, and firstMissAt that of the first lost probe since.
+	passedAt, firstMissAt time.Duration
 	// isAwaiting means that the last probe is not evaluated yet, and mayCauseGap that it is not known
 	// to have arrived and no counter gap has been attributed to it.
 	isAwaiting, mayCauseGap bool
@@ -61,12 +61,15 @@ func (d *sizeDetector) recordProbe(now, nextProbeAt time.Duration) {
 func (d *sizeDetector) handleAck(now, sentAt time.Duration, fullSizeAge uint8) bool {
 	// Send times are rounded, and a datagram may overtake one that left just before it.
 	const margin = Tick / 4
-	switch {
-	case fullSizeAge < maxFullSizeAge && sentAt-time.Duration(fullSizeAge)*fullSizeAgeUnit >= d.lastProbeAt-margin:
-		d.passedAt, d.isUrgent = now, d.isUrgent && !d.isAwaiting
+	switch passedAt := sentAt - time.Duration(fullSizeAge)*fullSizeAgeUnit; {
+	case fullSizeAge < maxFullSizeAge && passedAt >= d.lastProbeAt-margin:
+		d.passedAt, d.isUrgent = passedAt, d.isUrgent && !d.isAwaiting
 		d.isAwaiting, d.mayCauseGap, d.needsFollowUp, d.missCount = false, false, false, 0
 	case d.isAwaiting && !d.needsFollowUp && sentAt > d.lastProbeAt+margin:
 		d.isAwaiting = false
+		if d.missCount == 0 {
+			d.firstMissAt = d.lastProbeAt
+		}
 		if d.missCount++; !d.isMTULimited() {
 			d.nextProbeAt = now
 		}
@@ -119,11 +122,12 @@ func (l *Link) admitSizeProbe(now time.Duration, state *sizeDetector) bool {
 	return l.admitProbes(now, scheduler.Measurement, 2)
 }
 
-// needsSmallDatagrams is also true for an untested sibling of a path that may be MTU-limited. Traffic
-// that leaves that path would otherwise be lost on each of the others in turn.
+// needsSmallDatagrams is also true for a sibling of a path that may be MTU-limited, unless it has passed a
+// test since, and recently. Traffic that leaves that path would otherwise be lost on each of the others in turn.
 func (l *Link) needsSmallDatagrams(now time.Duration, p *path) bool {
-	return p.size.mayBeMTULimited() ||
-		now-p.size.passedAt > relatedProbeInterval && slices.ContainsFunc(l.paths, func(sibling *path) bool { return sibling.size.mayBeMTULimited() })
+	return p.size.mayBeMTULimited() || slices.ContainsFunc(l.paths, func(sibling *path) bool {
+		return sibling.size.mayBeMTULimited() && p.size.passedAt < max(sibling.size.firstMissAt, now-relatedProbeInterval)
+	})
 }
 
 // requestSizeProbes follows large traffic or a loss.

@@ -90,3 +90,16 @@ events:
 	require.NoError(t, err)
 	playScenario(t, description)
 }
+
+// Without calls, an edge's rate grant is too small to test the size on all of its paths at once.
+func TestLargePacketsWithoutCallsSurviveASmallAccessMTU(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Parse("mtu", []byte(`
+duration: 9s
+underlay: {pops: 3}
+sites: {count: 24, uplinks: 2}
+traffic: [{class: default, pairs: uniform, flows: 24, packets_per_second: 10, packet_bytes: 1400}]
+events: [{at: 1.5s, action: set_access, pop: iad, mtu: 1300}]`))
+	require.NoError(t, err)
+	playScenario(t, description)
+}
