@@ -11,6 +11,7 @@ import (
 
 	historyv1 "vasterline.dev/vasterline/api/vasterline/history/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/history"
 	"vasterline.dev/vasterline/internal/controller/monitor"
 )
 
@@ -21,6 +22,8 @@ const (
 	worseningFactor = 1.5
 	// A changed incident is written again after half its age, but at the latest after maxWriteDelay and writeDelayPerSite.
 	maxWriteDelay, writeDelayPerSite = 10 * time.Second, 100 * time.Millisecond
+	// An open incident is written again after refreshInterval even without a change, so that it does not expire.
+	refreshInterval = history.Retention / 8
 )
 
 // openIncident is an incident that has not ended.
@@ -115,8 +118,11 @@ func (i *openIncident) setText(field *string, value string) {
 }
 
 func (i *openIncident) isWriteDue(now time.Time) bool {
-	delay := min(i.writtenAt.Sub(i.StartTime.AsTime())/2, maxWriteDelay+time.Duration(len(i.impacts))*writeDelayPerSite)
-	return i.EndTime != nil || i.hasChanged && now.Sub(i.writtenAt) >= delay
+	delay := refreshInterval
+	if i.hasChanged {
+		delay = min(i.writtenAt.Sub(i.StartTime.AsTime())/2, maxWriteDelay+time.Duration(len(i.impacts))*writeDelayPerSite)
+	}
+	return i.EndTime != nil || now.Sub(i.writtenAt) >= delay
 }
 
 func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Record {

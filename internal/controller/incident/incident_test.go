@@ -3,6 +3,7 @@ package incident
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -143,6 +144,21 @@ func TestALastingFaultIsSeldomRewritten(t *testing.T) {
 		for _, record := range s.store.AllIncidents {
 			assert.Less(t, record.Sequence, uint64(12))
 		}
+	})
+}
+
+func TestAnOpenIncidentOutlastsTheRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := historytest.StartStore(t)
+		tracker := NewTracker(store)
+		snapshot := &planner.Snapshot{Config: &planner.Config{}, Topology: &solver.Topology{}}
+		fault := monitor.Fault{Subject: monitor.NewSubject(vasterlinev1.Incident_PATH, 1, 2, 0), Severity: 1}
+		for end := time.Now().Add(history.Retention + 24*time.Hour); time.Now().Before(end); time.Sleep(time.Hour) {
+			tracker.HandleObservation(&monitor.Observation{Snapshot: snapshot, Time: time.Now(), Faults: []monitor.Fault{fault}})
+		}
+		incidents := Query{ListIncidentsRequest: &vasterlinev1.ListIncidentsRequest{}}.List(store).Incidents
+		require.Len(t, incidents, 1)
+		assert.Nil(t, incidents[0].EndTime)
 	})
 }
 
