@@ -136,6 +136,7 @@ func New(options Options) (*Node, error) {
 
 // Run forwards until ctx ends, and closes the sockets.
 func (n *Node) Run(ctx context.Context) error {
+	defer n.routers.Close()
 	var updates sync.WaitGroup
 	defer updates.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,10 +1,12 @@
 package wireguard
 
 import (
+	"context"
 	"encoding/binary"
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.zx2c4.com/wireguard/device"
@@ -40,7 +42,10 @@ func TestInitiationsWithoutCookieDoNotUseUpARoutersRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &countingHost{}
 		server := NewServer(host, pop.privateKey, &drop.Counters{})
-		go server.Run(t.Context())
+		defer server.Close()
+		ctx, stopServer := context.WithCancel(t.Context())
+		defer stopServer()
+		go server.Run(ctx)
 		var cookies device.CookieGenerator
 		cookies.Init(popKey)
 		countAdmitted := func(source string) int {
@@ -60,5 +65,11 @@ func TestInitiationsWithoutCookieDoNotUseUpARoutersRate(t *testing.T) {
 		require.True(t, cookies.ConsumeReply(&reply))
 		require.Zero(t, countAdmitted("192.0.2.2:1"), "a cookie is valid for one address")
 		require.InDelta(t, 5, countAdmitted("192.0.2.1:1"), 1, "a proven address gets its burst")
+
+		// Workers still receive while a PoP stops. The sleep empties the table of the source limiter.
+		time.Sleep(5 * time.Second)
+		stopServer()
+		synctest.Wait()
+		require.Zero(t, countAdmitted("192.0.2.1:1"))
 	})
 }

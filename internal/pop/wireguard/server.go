@@ -104,9 +104,11 @@ func enqueueValue[T any](queue chan<- T, value T, overflowReason drop.Reason) dr
 	}
 }
 
+// Close must follow the last HandleDatagram, because a closed ratelimiter.Ratelimiter panics.
+func (s *Server) Close() { s.sourceLimiter.Close() }
+
 // Run dispatches initiations until ctx ends, so that unknown keys take at most one core.
 func (s *Server) Run(ctx context.Context) {
-	defer s.sourceLimiter.Close()
 	for {
 		select {
 		case initiation := <-s.initiations:
