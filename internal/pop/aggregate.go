@@ -59,7 +59,8 @@ func (a *aggregate) setRoutes(routes *failover.Choice, class *policy.Class) egre
 func (n *Node) updateAggregates(ctx context.Context) {
 	// Members that start together must not move flows at the same instant.
 	_ = ctxtime.Sleep(ctx, qos.UpdateInterval*time.Duration(n.self.Index)/wire.MaxMembers)
-	for ticks := time.Tick(qos.UpdateInterval); ; {
+	ticks := time.Tick(qos.UpdateInterval)
+	for sequence := uint8(0); ; sequence++ {
 		select {
 		case <-ctx.Done():
 			return
@@ -74,7 +75,7 @@ func (n *Node) updateAggregates(ctx context.Context) {
 			}
 		}
 		if n.hasSiblings() {
-			n.sendLoads(config)
+			n.sendLoads(config, sequence)
 		}
 		if hasSurged {
 			n.reporter.signalChange()

@@ -129,7 +129,7 @@ func (n *neighbor) getReachedSiblings() wire.MemberSet {
 }
 
 // sendLoads sends the node's loads to each other member: over the LAN, or else through a PoP that reaches it.
-func (n *Node) sendLoads(config *snapshot) {
+func (n *Node) sendLoads(config *snapshot, sequence uint8) {
 	loads := &controlv1.MemberLoads{Resources: n.capacity.ListLoads()}
 	for egress := range config.allNeighbors {
 		for traffic := range egress.allAggregates {
@@ -147,8 +147,10 @@ func (n *Node) sendLoads(config *snapshot) {
 	for sibling := range n.siblings.allLinks {
 		if next := n.findLinkTowards(config, sibling); next != nil {
 			w.submitTask(func() {
-				for index, data := range parts {
-					w.sendSiteMessage(next.peer, wire.LoadsPart{Sender: n.self.Index, Recipient: sibling.index, Index: uint16(index), Count: uint16(len(parts))}, data)
+				header := wire.LoadsPart{Sender: n.self.Index, Recipient: sibling.index, Sequence: sequence, Count: uint16(len(parts))}
+				for _, data := range parts {
+					w.sendSiteMessage(next.peer, header, data)
+					header.Index++
 				}
 			})
 		}

@@ -93,7 +93,9 @@ const (
 // LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
 type LoadsPart struct {
 	Sender, Recipient MemberIndex
-	Index, Count      uint16
+	// Sequence is the same in all parts of one update.
+	Sequence     uint8
+	Index, Count uint16
 	// IsReflected is set by another PoP that passes the part on, because the LAN has failed.
 	IsReflected bool
 }
