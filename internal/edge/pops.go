@@ -17,9 +17,6 @@ import (
 const (
 	// preferredProbeInterval bounds how long an idle site takes to notice a NAT rebind or a restart.
 	preferredProbeInterval = time.Second
-	standbyProbeInterval   = 5 * time.Second
-	// meteredProbeInterval applies to a metered uplink that is not needed. The failure of another one checks it at once.
-	meteredProbeInterval = 45 * time.Second
 	// waitingProbeInterval applies to a PoP that is not ready.
 	waitingProbeInterval = 500 * time.Millisecond
 )
@@ -110,7 +107,7 @@ func (r *receiver) selectPoP() {
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)
 	}
 	for _, current := range r.pops {
-		interval := standbyProbeInterval
+		interval := wire.StandbyProbeInterval
 		if !current.isReady.Load() {
 			interval = waitingProbeInterval
 		} else if current.id == r.pops[0].id && r.isHome(current) || current == best || r.Now() < r.moveEndsAt {

@@ -135,7 +135,7 @@ func (r *receiver) configurePeers(current *popLink) {
 			config.Addresses[provider].LocalIndex = r.node.getSocketIndex(uplink.Index, current.usesSpareSocket[uplink.Index])
 		}
 		if uplink.IsMetered && !current.needsMeteredUplink {
-			config.Profile.ProbeInterval = meteredProbeInterval * time.Duration(config.Providers.Len())
+			config.Profile.ProbeInterval = wire.MeteredProbeInterval * time.Duration(config.Providers.Len())
 		}
 		peer.Configure(&config)
 	}

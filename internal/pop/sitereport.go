@@ -16,9 +16,9 @@ import (
 
 const (
 	siteReportInterval = 5 * time.Second
-	// A PoP does not probe an idle edge. The edge probes its primary and its active PoP every second, another
-	// every 5 s, and on an unused metered uplink every 20 s. So one lost probe can hide only a standby session.
-	uplinkTimeout, meteredUplinkTimeout = 6 * time.Second, 42 * time.Second
+	// A PoP does not probe an idle edge, so these follow the edge's own probes. One lost probe can hide only a standby session.
+	uplinkTimeout        = wire.StandbyProbeInterval + time.Second
+	meteredUplinkTimeout = 2 * (wire.MeteredProbeInterval + time.Second)
 )
 
 // siteReporter is guarded by reporter.mutex.

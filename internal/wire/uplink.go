@@ -1,10 +1,20 @@
 package wire
 
+import "time"
+
 // Limits of one site.
 const (
 	MaxEdges = 2
 	// MaxUplinks is per edge.
 	MaxUplinks = 4
+)
+
+// Times between an edge's probes on an idle link. The PoP derives its timeouts from them.
+const (
+	// StandbyProbeInterval applies to a PoP that is neither the primary nor the active one.
+	StandbyProbeInterval = 5 * time.Second
+	// MeteredProbeInterval applies to a metered uplink that is not needed. The failure of another one checks it at once.
+	MeteredProbeInterval = 45 * time.Second
 )
 
 const uplinkMeteredFlag, uplinkSiblingsFlag = 0x80, 0x40

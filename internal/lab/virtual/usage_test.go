@@ -9,6 +9,9 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // measureUsage returns the bytes that all PoPs have counted by direction, and those that the sites have sent.
@@ -47,6 +50,23 @@ func TestUsageCountsAReplicatedPacketOnce(t *testing.T) {
 		for _, direction := range []string{"sent", "received"} {
 			assert.InEpsilon(t, sentAfter-sentBefore, countedAfter[direction]-countedBefore[direction], 0.01, direction)
 		}
+	})
+}
+
+func TestAnUnusedMeteredUplinkIsReportedAsUp(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1703, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+		reportedStates := map[controlv1.PathState]bool{}
+		for end := time.Now().Add(4 * wire.MeteredProbeInterval); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+			for _, report := range b.planner.GetSnapshot().Reports {
+				for _, site := range report.Sites {
+					for _, uplink := range site.Uplinks {
+						reportedStates[uplink.State] = true
+					}
+				}
+			}
+		}
+		assert.Equal(t, map[controlv1.PathState]bool{controlv1.PathState_PATH_STATE_UP: true}, reportedStates)
 	})
 }
 
