@@ -54,7 +54,7 @@ join_node() {
 
 join_nodes() {
 	cp "$bundle/admin.yaml" "$state"
-	list_nodes '.role != "lan"' | xargs -P 32 -L 1 "$0" "$address" "$state" "$output" join_node
+	list_nodes '.role != "lan"' | xargs -r -P 32 -L 1 "$0" "$address" "$state" "$output" join_node
 	start_nodes
 }
 

@@ -18,14 +18,16 @@ faults=(
 	'set_access, pop: lhr, rebind: true' 'partition, pops: all' 'drain, pop: fra'
 	'set_paths, providers: [b], loss_percent: 10' 'pause, pop: sjc' 'move_sites, pop: iad, sites_percent: 50'
 	'partition, controller: leader' 'cut_cable, cable: atlantic-north' 'delete_sites, pop: sin, sites_percent: 30'
+	'set_uplink, pop: iad, down: true' 'kill, pop: nrt, member: 1' 'set_member, pop: iad, member: 0, lan: true, down: true'
+	'drain, pop: lhr, member: 0' 'pause, pop: iad, member: 1'
 )
 
 print_scenario() {
 	cat <<-YAML
 		name: soak
 		duration: ${duration_s}s
-		underlay: {pops: 8, path_capacity_mbps: 20, port_capacity_mbps: 60}
-		sites: {count: 80, tenants: 4}
+		underlay: {pops: 8, members: {default: 1, iad: 3, lhr: 2, nrt: 2}, path_capacity_mbps: 20, port_capacity_mbps: 60}
+		sites: {count: 80, tenants: 4, uplinks: 2}
 		config_load: {clients: 4, writes_per_second: $((write_count / duration_s)), reads_per_second: 20}
 		traffic:
 		- {class: voice, pairs: zipf, flows: 12, bidirectional: true}
