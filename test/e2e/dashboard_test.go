@@ -73,6 +73,7 @@ func TestDashboardFollowsFaults(t *testing.T) {
 	b.waitForText("#errors", `stale for \d+ s: .* Other replicas: ?c2 ?c3`)
 	b.waitForText("#errors", `^$`)
 	b.runActions(chromedp.SendKeys("#site-filter", strings.Repeat("\b", len(site))))
+	b.waitForText("#site-count", `100 of 119`)
 	s.requireSuccess("delete", "site", evaluateScript[string](b, `document.querySelector("#sites button").value`))
 	b.waitForText("#summary", `Sites connected \d+ / 118`)
 }
