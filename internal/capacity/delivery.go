@@ -157,11 +157,13 @@ func (n *Node) sumOutboundDeliveries(now time.Duration, provider wire.ProviderID
 			state := &peer.paths[provider].outbound
 			state.delivery, overflowAt = sum, max(overflowAt, state.overflowAt)
 		}
-		port.delivery.addDelivery(sum)
 		total := n.sumDelivery(resourceKey{peer: uint32(peers[0].pop), provider: uint32(provider)}, sum)
 		if total.isCutFrom(peers[0].paths[provider].outbound.estimate.declaredBps) {
 			saturatedCount++
+		} else if total.isSaturated() { // The declared capacity of the path explains its queue.
+			sum = delivery{unqueuedBps: sum.getRate()}
 		}
+		port.delivery.addDelivery(sum)
 	}
 	total := n.sumDelivery(resourceKey{provider: uint32(provider)}, port.delivery)
 	if total.isSaturated() && (saturatedCount > 1 || !total.isCutFrom(port.getCapacity())) {
@@ -186,11 +188,13 @@ func (r *resource) measureOverflow(now time.Duration, sum *delivery, output *act
 	}
 	switch age := now - r.overflowAt; {
 	case r.overflowAt == 0 || age < minConfirmationAge:
+	case age > exchangeDuration+updateInterval: // The first rates have expired.
+		r.overflowAt = 0
 	case sum.isCutFrom(r.estimate.declaredBps) && sum.getRate() < r.getCapacity()*fullUtilization:
 		r.estimate.recordQueue(measurement{sum.getRate(), now}, true)
 		r.estimate.maxQueueBps = max(r.estimate.maxQueueBps, 2*sum.getRate()) // Lost reports can halve the sum.
 		r.overflowAt, output.hasChanged = 0, true
-	case age > exchangeDuration+updateInterval:
+	case sum.isSaturated(): // The assumed capacity explains the overflow.
 		r.overflowAt = 0
 	}
 }
