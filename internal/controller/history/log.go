@@ -1,20 +1,16 @@
 package history
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
 	historyv1 "vasterline.dev/vasterline/api/vasterline/history/v1"
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
 const (
@@ -79,8 +75,9 @@ func (l *log) readSegment(entry fs.DirEntry, add func(*historyv1.Record) bool) e
 		return err
 	}
 	loaded := &segment{path: path, byteCount: len(data), modifiedAt: info.ModTime()}
-	for record, rest := parseFrame(data); record != nil; record, rest = parseFrame(rest) {
-		if add(record) {
+	for rest, isIntact := data, true; isIntact; {
+		record := &historyv1.Record{}
+		if rest, isIntact = statefile.ParseRecord(rest, record); isIntact && add(record) {
 			loaded.addRecord(record)
 		}
 	}
@@ -95,28 +92,11 @@ func (l *log) appendRecord(record *historyv1.Record) {
 		l.segments = append(l.segments, &segment{path: path, createdAt: time.Now()})
 	}
 	current := l.segments[len(l.segments)-1]
-	frame := encodeFrame(record)
+	encoded := statefile.EncodeRecord(record)
 	current.addRecord(record)
-	current.unwritten, current.modifiedAt = append(current.unwritten, frame...), time.Now()
-	current.byteCount += len(frame)
-	l.byteCount += len(frame)
-}
-
-// encodeFrame returns the length of record as a varint, the record, and its CRC-32.
-func encodeFrame(record *historyv1.Record) []byte {
-	encoded, _ := proto.Marshal(record) // Its strings are made of validated names.
-	return binary.LittleEndian.AppendUint32(protowire.AppendBytes(nil, encoded), crc32.ChecksumIEEE(encoded))
-}
-
-// parseFrame returns a nil record unless data starts with an intact frame.
-func parseFrame(data []byte) (_ *historyv1.Record, rest []byte) {
-	encoded, length := protowire.ConsumeBytes(data)
-	checksum, checksumLength := protowire.ConsumeFixed32(data[max(length, 0):])
-	record := &historyv1.Record{}
-	if len(encoded) == 0 || checksumLength < 0 || checksum != crc32.ChecksumIEEE(encoded) || proto.Unmarshal(encoded, record) != nil {
-		return nil, nil
-	}
-	return record, data[length+checksumLength:]
+	current.unwritten, current.modifiedAt = append(current.unwritten, encoded...), time.Now()
+	current.byteCount += len(encoded)
+	l.byteCount += len(encoded)
 }
 
 // popExpiredSegment returns nil unless the oldest segment is too old, or the log too large.

@@ -13,6 +13,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
 const convergenceTime = 3 * time.Second
@@ -189,7 +190,7 @@ func TestForgedHighWaterMarkIsIgnored(t *testing.T) {
 	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
 		pop.stop()
 		pop.agent.highWaterMark.Term = 99
-		require.NoError(t, os.WriteFile(pop.agent.storage.getHighWaterMarkPath(), encodeRecord(pop.agent.highWaterMark), 0o600))
+		require.NoError(t, os.WriteFile(pop.agent.storage.getHighWaterMarkPath(), statefile.EncodeRecord(pop.agent.highWaterMark), 0o600))
 		cluster.lastHighWaterMark.Store(nil)
 		cluster.addSite()
 		cluster.startPoP(pop)

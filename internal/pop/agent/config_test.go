@@ -14,6 +14,7 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/revision"
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
 func TestPeerRevisionIsStoredAndLeaderContinuesFromIt(t *testing.T) {
@@ -53,8 +54,8 @@ func TestUnsignedStoredConfigIsUsedAndThenSigned(t *testing.T) {
 			runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
 				pop.stop()
 				file := slices.Concat(
-					encodeRecord(&vasterlinev1.ConfigUpdate{Full: true, Put: []*vasterlinev1.Object{newSite(9)}}),
-					encodeRecord(&vasterlinev1.ConfigUpdate{Revision: 1, Deleted: []*vasterlinev1.Object{newSite(9)}, Put: []*vasterlinev1.Object{site}}),
+					statefile.EncodeRecord(&vasterlinev1.ConfigUpdate{Full: true, Put: []*vasterlinev1.Object{newSite(9)}}),
+					statefile.EncodeRecord(&vasterlinev1.ConfigUpdate{Revision: 1, Deleted: []*vasterlinev1.Object{newSite(9)}, Put: []*vasterlinev1.Object{site}}),
 				)
 				require.NoError(t, os.WriteFile(filepath.Join(pop.dataDirectory, configFile), file, 0o600))
 				requireState(t, cluster.startPoP(pop), 1, 1, 1)

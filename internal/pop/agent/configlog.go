@@ -2,43 +2,15 @@ package agent
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math/rand/v2"
-
-	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/revision"
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
-const (
-	recordVersion = 1
-	checksumBytes = 8
-	// minDeltaBytes is how much a log may grow beyond a small snapshot.
-	minDeltaBytes = 256 << 10
-)
-
-// encodeRecord returns the format version, the length-delimited message and a checksum of both.
-func encodeRecord(message proto.Message) []byte {
-	body, _ := proto.Marshal(message) // Only an invalid string fails, and stored messages have no strings.
-	record := protowire.AppendBytes([]byte{recordVersion}, body)
-	return binary.BigEndian.AppendUint64(record, xxhash.Sum64(record))
-}
-
-// parseRecord decodes the first record of data into message. ok is false if it is damaged or absent.
-func parseRecord(data []byte, message proto.Message) (rest []byte, ok bool) {
-	if len(data) == 0 || data[0] != recordVersion {
-		return nil, false
-	}
-	body, length := protowire.ConsumeBytes(data[1:])
-	end := 1 + length
-	if length < 0 || len(data) < end+checksumBytes || binary.BigEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
-		return nil, false
-	}
-	return data[end+checksumBytes:], proto.Unmarshal(body, message) == nil
-}
+// minDeltaBytes is how much a log may grow beyond a small snapshot.
+const minDeltaBytes = 256 << 10
 
 // configLog computes the content of the configuration file: a snapshot and the deltas after it.
 // A write then costs the size of its delta, not of the configuration. It does no I/O.
@@ -56,7 +28,7 @@ type configLog struct {
 func replayFile(data []byte) (config *revision.Config) {
 	for {
 		update := &controlv1.SignedConfig{}
-		rest, ok := parseRecord(data, update)
+		rest, ok := statefile.ParseRecord(data, update)
 		if !ok || config == nil && !update.Full {
 			return config
 		}
@@ -75,7 +47,7 @@ func (l *configLog) appendUpdate(config *revision.Config, update *controlv1.Sign
 		l.requireSnapshot()
 		return
 	}
-	record := encodeRecord(update)
+	record := statefile.EncodeRecord(update)
 	l.unwritten = append(l.unwritten, record...)
 	if l.deltaBudget -= len(record); l.deltaBudget < 0 {
 		l.requireSnapshot()
@@ -90,7 +62,7 @@ func (l *configLog) takeUnwritten() (data []byte, isSnapshot bool) {
 		data, l.unwritten = l.unwritten, nil
 		return data, false
 	}
-	data = encodeRecord(l.config.BuildStoredSnapshot())
+	data = statefile.EncodeRecord(l.config.BuildStoredSnapshot())
 	// All PoPs get the same deltas. The random part keeps them from compacting at the same time.
 	budget := max(len(data), minDeltaBytes)
 	l.deltaBudget = budget/2 + rand.N(budget)

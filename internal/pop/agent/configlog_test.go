@@ -11,6 +11,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/revision"
+	"vasterline.dev/vasterline/internal/statefile"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func newFullUpdate(siteCount int) *vasterlinev1.ConfigUpdate {
 }
 
 func FuzzReplayFile(f *testing.F) {
-	snapshot := encodeRecord(newFullUpdate(2))
+	snapshot := statefile.EncodeRecord(newFullUpdate(2))
 	f.Add(snapshot)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		require.True(t, decodeFile(t, slices.Concat(snapshot, data)).GetFull())

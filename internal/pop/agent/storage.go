@@ -68,7 +68,7 @@ func (s *storage) loadHighWaterMark() (*controlv1.HighWaterMark, error) {
 		return nil, nil
 	}
 	highWaterMark := &controlv1.HighWaterMark{}
-	if _, ok := parseRecord(data, highWaterMark); !ok {
+	if _, ok := statefile.ParseRecord(data, highWaterMark); !ok {
 		return nil, errors.Join(err, fmt.Errorf("%s is damaged", s.getHighWaterMarkPath()))
 	}
 	return highWaterMark, nil
@@ -187,7 +187,7 @@ func (s *storage) writeConfig() (err error) {
 	} else {
 		err = writeInPlace(s.getConfigPath(), os.O_APPEND, data)
 	}
-	err = errors.Join(err, writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, encodeRecord(highWaterMark)))
+	err = errors.Join(err, writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, statefile.EncodeRecord(highWaterMark)))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
