@@ -10,6 +10,7 @@ import (
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // restoreActor is the actor of the audit entry that lists the adopted revocations.
@@ -35,8 +36,8 @@ func (s *State) IsRestorePending() bool { return s.pendingRestore != nil }
 // revoked, replaced or deleted. It requires a pending restore.
 func (s *State) ListRevokedNodes(held *vasterlinev1.ConfigUpdate) []uint64 {
 	backup := s.pendingRestore
-	backupGeneration := uint32(backup.LastNodeId >> generationNodeIDShift)
-	if cmp.Or(cmp.Compare(held.Generation, backupGeneration), cmp.Compare(held.Revision, backup.Revision)) <= 0 {
+	backupVersion := wire.ConfigVersion{Generation: uint8(backup.LastNodeId >> generationNodeIDShift), Revision: backup.Revision}
+	if !wire.NewConfigVersion(held).IsAfter(backupVersion) {
 		return nil
 	}
 	validIDs := listNodeIDs(held.Put...)

@@ -86,7 +86,7 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 		status.ConnectedSiteCount = uint32(len(report.ConnectedSites))
 		status.CustomerPacketsPerSecond = report.CustomerPacketsPerSecond
 		status.HasCurrentEpoch = snapshot.Tables[id] != nil && wire.Epoch(report.Epoch) >= snapshot.SettledEpoch
-		status.HasCurrentRevision = !report.GetVersion().IsBefore(snapshot.SettledVersion)
+		status.HasCurrentRevision = !snapshot.SettledVersion.IsAfter(report.GetVersion())
 	}
 	for _, provider := range snapshot.Providers {
 		if snapshot.Topology.PoPs[index].Ports[provider.Id].OutboundBps > 0 {

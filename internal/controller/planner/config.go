@@ -9,24 +9,13 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// Version identifies a configuration.
-type Version struct {
-	Generation uint32
-	Revision   uint64
-}
-
-// IsBefore reports whether v is older than other.
-func (v Version) IsBefore(other Version) bool {
-	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Revision, other.Revision)) < 0
-}
-
 // Config is the immutable part of the configuration that routes depend on. Each slice is sorted by ID.
 type Config struct {
 	Providers []*vasterlinev1.Provider
 	PoPs      []*vasterlinev1.Pop
 	Classes   []*vasterlinev1.Class
 	// DrainVersion is the last version that drained or undrained a PoP or port.
-	DrainVersion Version
+	DrainVersion wire.ConfigVersion
 }
 
 // apply returns c itself if update changes only sites, tenants and policies.
@@ -41,7 +30,7 @@ func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 		return c
 	}
 	if !slices.Equal(c.listDrains(), next.listDrains()) {
-		next.DrainVersion = Version{update.Generation, update.Revision}
+		next.DrainVersion = wire.NewConfigVersion(update)
 	}
 	return next
 }

@@ -8,10 +8,10 @@ import (
 )
 
 // countPoPsWithoutDrain returns how many running PoPs have yet to install drainVersion and its epoch.
-func (s *Snapshot) countPoPsWithoutDrain(drainVersion Version) (popCount uint32) {
+func (s *Snapshot) countPoPsWithoutDrain(drainVersion wire.ConfigVersion) (popCount uint32) {
 	for index, pop := range s.Topology.PoPs {
 		report := s.Reports[pop.ID]
-		isOutdated := drainVersion != s.DrainVersion || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || report.GetVersion().IsBefore(s.DrainVersion)
+		isOutdated := drainVersion != s.DrainVersion || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || s.DrainVersion.IsAfter(report.GetVersion())
 		if isOutdated && s.GetPoPState(index) != vasterlinev1.PopStatus_DOWN {
 			popCount++
 		}

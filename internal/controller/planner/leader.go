@@ -35,7 +35,7 @@ type leader struct {
 
 	database       *linkstate.Database
 	appliedConfig  *Config
-	appliedVersion Version
+	appliedVersion wire.ConfigVersion
 	classes        []solver.Class
 	ingresses      map[wire.PoPID]*ingress
 	tables         map[wire.PoPID]*route.Table

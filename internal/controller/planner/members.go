@@ -47,7 +47,7 @@ func (m *MemberReports) mergeReports(latest ReceivedReport) (merged ReceivedRepo
 }
 
 func addReport(total, other ReceivedReport) {
-	if other.GetVersion().IsBefore(total.GetVersion()) {
+	if total.GetVersion().IsAfter(other.GetVersion()) {
 		total.Generation, total.Revision = other.Generation, other.Revision
 	}
 	total.Epoch = min(total.Epoch, other.Epoch)

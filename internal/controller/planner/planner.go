@@ -32,7 +32,7 @@ type Planner struct {
 
 	mutex         sync.Mutex
 	config        *Config
-	version       Version
+	version       wire.ConfigVersion
 	reports       map[wire.PoPID]ReceivedReport
 	memberReports map[wire.PoPID]MemberReports
 	installed     map[wire.PoPID]*route.Table
@@ -42,7 +42,7 @@ type Planner struct {
 }
 
 type replacedVersion struct {
-	Version
+	version    wire.ConfigVersion
 	replacedAt time.Time
 }
 
@@ -53,7 +53,7 @@ type ReceivedReport struct {
 }
 
 // GetVersion returns the configuration that the PoP holds.
-func (r ReceivedReport) GetVersion() Version { return Version{r.GetGeneration(), r.GetRevision()} }
+func (r ReceivedReport) GetVersion() wire.ConfigVersion { return wire.NewConfigVersion(r) }
 
 // New returns a planner with an empty configuration.
 func New(options Options) *Planner {
@@ -76,10 +76,10 @@ func New(options Options) *Planner {
 func (p *Planner) ApplyConfig(update *vasterlinev1.ConfigUpdate) {
 	p.changeInput(func() {
 		p.expireVersions()
-		if p.version != (Version{}) {
+		if p.version != (wire.ConfigVersion{}) {
 			p.replacedVersions = append(p.replacedVersions, replacedVersion{p.version, time.Now()})
 		}
-		p.version = Version{update.Generation, update.Revision}
+		p.version = wire.NewConfigVersion(update)
 		p.config = p.config.apply(update)
 		for _, object := range update.Deleted { // A new PoP may reuse the ID.
 			delete(p.reports, wire.PoPID(object.GetPop().GetId()))
@@ -138,7 +138,7 @@ func (p *Planner) GetSnapshot() *Snapshot {
 	}
 	snapshot.SettledVersion = p.version
 	if p.expireVersions(); len(p.replacedVersions) > 0 {
-		snapshot.SettledVersion = p.replacedVersions[0].Version
+		snapshot.SettledVersion = p.replacedVersions[0].version
 	}
 	return &snapshot
 }

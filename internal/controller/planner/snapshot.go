@@ -28,11 +28,11 @@ type Snapshot struct {
 	DrainInstalledAt time.Time
 
 	// These may be newer than the plan.
-	Version Version
+	Version wire.ConfigVersion
 	// PlannedVersion is the newest version that Epoch reflects.
-	PlannedVersion Version
+	PlannedVersion wire.ConfigVersion
 	// SettledVersion is the newest version that the PoPs have had time to install and report.
-	SettledVersion Version
+	SettledVersion wire.ConfigVersion
 	// Reports has one report per PoP, merged from its MemberReports.
 	Reports       map[wire.PoPID]ReceivedReport
 	MemberReports map[wire.PoPID]MemberReports
