@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -28,10 +29,7 @@ func (d *tenantDraft) togglePrefix(prefix netip.Prefix) {
 }
 
 func (d *tenantDraft) logChangedPrefixes(revision uint64) {
-	change := prefixChange{revision: revision}
-	for prefix := range d.changedPrefixes {
-		change.prefixes = append(change.prefixes, prefix)
-	}
+	change := prefixChange{revision, slices.Collect(maps.Keys(d.changedPrefixes))}
 	if len(change.prefixes) > 0 {
 		d.prefixLog = slices.Concat(d.prefixLog[max(len(d.prefixLog)+1-maxPrefixLogLength, 0):], []prefixChange{change})
 	}

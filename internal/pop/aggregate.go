@@ -31,9 +31,10 @@ type aggregate struct {
 func (n *neighbor) getAggregate(class wire.ClassID) *aggregate {
 	slot := &n.aggregates[class]
 	if slot.Load() == nil {
-		added := &aggregate{egress: n, class: class}
-		for isUnlisted := slot.CompareAndSwap(nil, added); isUnlisted; isUnlisted = !n.firstAggregate.CompareAndSwap(added.next, added) {
-			added.next = n.firstAggregate.Load()
+		if added := (&aggregate{egress: n, class: class}); slot.CompareAndSwap(nil, added) {
+			for !n.firstAggregate.CompareAndSwap(added.next, added) {
+				added.next = n.firstAggregate.Load()
+			}
 		}
 	}
 	return slot.Load()

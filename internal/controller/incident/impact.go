@@ -66,8 +66,8 @@ func (e evaluation) recordSiteImpact(root *ownedFault, site *monitor.Site) {
 func (e evaluation) recordMemberImpacts(root *ownedFault) {
 	for index := range e.before.Sites {
 		site := &e.before.Sites[index]
-		if slices.ContainsFunc(site.Attachments, func(row monitor.Attachment) bool {
-			return row.PoP == root.PoPs[0] && row.Member == root.GetIndex() && len(row.Classes) > 0
+		if slices.ContainsFunc(site.Attachments, func(attachment monitor.Attachment) bool {
+			return attachment.PoP == root.PoPs[0] && attachment.Member == root.GetIndex() && len(attachment.Classes) > 0
 		}) {
 			e.recordImpact(root, site)
 		}
@@ -94,11 +94,11 @@ func (e evaluation) recordRouteImpacts(failedPaths map[monitor.Subject]*ownedFau
 	}
 	for index := range e.before.Sites {
 		site := &e.before.Sites[index]
-		for _, row := range site.Attachments {
-			if !isEndpoint[row.PoP] {
+		for _, attachment := range site.Attachments {
+			if !isEndpoint[attachment.PoP] {
 				continue
 			}
-			for demand := range row.AllDemands {
+			for demand := range attachment.AllDemands {
 				if route := routes[demand]; route != nil {
 					e.recordRouteImpact(site, demand, route)
 				}

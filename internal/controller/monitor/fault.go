@@ -135,8 +135,8 @@ func (o *Observation) FindRootCause(fault Fault, since time.Time) Fault {
 	return fault
 }
 
-// GroupByKind returns one list for each kind in faults, widest first.
-func GroupByKind(faults []Fault) [][]Fault {
+// groupByKind returns one list for each kind in faults, widest first.
+func groupByKind(faults []Fault) [][]Fault {
 	groups := make([][]Fault, len(vasterlinev1.Incident_Kind_name))
 	for _, fault := range faults {
 		groups[fault.GetKind()] = append(groups[fault.GetKind()], fault)
@@ -156,7 +156,7 @@ func (o *Observation) summarizeHealth() *vasterlinev1.NetworkHealth {
 			roots, isListed[root.Subject] = append(roots, root), true
 		}
 	}
-	for _, group := range GroupByKind(roots) {
+	for _, group := range groupByKind(roots) {
 		health.State, health.Causes = max(health.State, vasterlinev1.NetworkHealth_DEGRADED), append(health.Causes, o.SummarizeFaults(group))
 		if worst := group[0]; worst.GetKind() <= vasterlinev1.Incident_POP && worst.Severity > failedFraction {
 			health.State = vasterlinev1.NetworkHealth_OUTAGE

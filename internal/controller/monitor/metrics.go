@@ -44,14 +44,14 @@ func (a *availability) addInterval(site *Site, pops []popView, elapsed time.Dura
 		return
 	}
 	var partitioned []int
-	for _, row := range site.Attachments {
-		for _, traffic := range row.Classes {
+	for _, attachment := range site.Attachments {
+		for _, traffic := range attachment.Classes {
 			index := slices.IndexFunc(a.classes, func(known classAvailability) bool { return known.class == traffic.Class })
 			if index < 0 {
 				index, a.classes = len(a.classes), append(slices.Clip(a.classes), classAvailability{class: traffic.Class})
 			}
 			isEgress := func(id wire.PoPID) bool { return slices.Contains(traffic.Egresses, uint32(id)) }
-			if row.PoP == site.LivePoP && slices.ContainsFunc(pops[row.PoP].partitionedPoPs, isEgress) && !slices.Contains(partitioned, index) {
+			if attachment.PoP == site.LivePoP && slices.ContainsFunc(pops[attachment.PoP].partitionedPoPs, isEgress) && !slices.Contains(partitioned, index) {
 				a.classes, partitioned = slices.Clone(a.classes), append(partitioned, index)
 				a.classes[index].partitionTime += elapsed
 			}

@@ -17,6 +17,15 @@ var uplinkStates = map[controlv1.PathState]vasterlinev1.UplinkStatus_State{
 	controlv1.PathState_PATH_STATE_UP:       vasterlinev1.UplinkStatus_UP,
 }
 
+// Ranks order the measurements of one uplink by different PoPs. The highest describes it best.
+const (
+	rankDown = iota
+	rankStandby
+	rankLive
+	rankSending
+	rankLossy
+)
+
 // measuredUplink is an uplink as one PoP sees it.
 type measuredUplink struct {
 	*controlv1.UplinkReport
@@ -25,35 +34,38 @@ type measuredUplink struct {
 }
 
 func (s *Site) hasImpairedUplink() bool {
-	return slices.ContainsFunc(s.Attachments, func(row Attachment) bool {
-		return slices.ContainsFunc(row.Uplinks, func(uplink *controlv1.UplinkReport) bool { return uplink.State != controlv1.PathState_PATH_STATE_UP })
+	return slices.ContainsFunc(s.Attachments, func(attachment Attachment) bool {
+		return slices.ContainsFunc(attachment.Uplinks, func(uplink *controlv1.UplinkReport) bool { return uplink.State != controlv1.PathState_PATH_STATE_UP })
 	})
 }
 
 // mergeUplinks returns one measurement of each uplink. It is lossy if any connected PoP says so, and down if all do.
 func (s *Site) mergeUplinks() (uplinks []measuredUplink) {
-	for _, row := range s.Attachments {
-		for _, uplink := range row.Uplinks {
-			rank := 1
-			switch {
-			case !s.isConnectedTo(row.PoP):
-				continue
-			case uplink.State == controlv1.PathState_PATH_STATE_DOWN:
-				rank = 0
-			case uplink.State == controlv1.PathState_PATH_STATE_DEGRADED:
-				rank = 4
-			case row.IsSending:
-				rank = 3
-			case row.PoP == s.LivePoP:
-				rank = 2
+	for _, attachment := range s.Attachments {
+		for _, uplink := range attachment.Uplinks {
+			if s.isConnectedTo(attachment.PoP) {
+				uplinks = append(uplinks, measuredUplink{uplink, attachment.PoP, s.rankMeasurement(attachment, uplink)})
 			}
-			uplinks = append(uplinks, measuredUplink{uplink, row.PoP, rank})
 		}
 	}
 	slices.SortFunc(uplinks, func(left, right measuredUplink) int {
 		return cmp.Or(cmp.Compare(left.Edge, right.Edge), cmp.Compare(left.Uplink, right.Uplink), cmp.Compare(right.rank, left.rank), cmp.Compare(left.pop, right.pop))
 	})
 	return slices.CompactFunc(uplinks, func(left, right measuredUplink) bool { return left.Edge == right.Edge && left.Uplink == right.Uplink })
+}
+
+func (s *Site) rankMeasurement(attachment Attachment, uplink *controlv1.UplinkReport) int {
+	switch {
+	case uplink.State == controlv1.PathState_PATH_STATE_DOWN:
+		return rankDown
+	case uplink.State == controlv1.PathState_PATH_STATE_DEGRADED:
+		return rankLossy
+	case attachment.IsSending:
+		return rankSending
+	case attachment.PoP == s.LivePoP:
+		return rankLive
+	}
+	return rankStandby
 }
 
 // quality is that of one direction of a path, or of several in series.
@@ -127,9 +139,9 @@ func (b *StatusBuilder) BuildStatus(site *Site) *vasterlinev1.SiteStatus {
 			LossRatio: measured.lossRatio, RoundTripMs: 2 * measured.delayMs, JitterMs: measured.jitterMs,
 		})
 	}
-	for _, row := range site.Attachments {
-		for _, traffic := range row.Classes {
-			b.addTraffic(status, access, row.PoP, traffic)
+	for _, attachment := range site.Attachments {
+		for _, traffic := range attachment.Classes {
+			b.addTraffic(status, access, attachment.PoP, traffic)
 		}
 	}
 	return status

@@ -127,8 +127,8 @@ func (o *observer) observeSites(current *Observation, received map[attachmentKey
 	o.updateConnectedPoPs(current, pops)
 	elapsed := min(current.Time.Sub(cmp.Or(o.previous, current).Time), 2*Interval)
 	oldest := current.Time.Add(-attachmentTimeout)
-	isStale := func(row Attachment) bool {
-		return !pops[row.PoP].freshMembers[row.Member] || row.receivedAt.Before(oldest)
+	isStale := func(attachment Attachment) bool {
+		return !pops[attachment.PoP].freshMembers[attachment.Member] || attachment.receivedAt.Before(oldest)
 	}
 	current.Sites = make([]Site, len(o.sites))
 	for index, record := range o.sites {
@@ -170,25 +170,30 @@ func (s *Site) isConnectedTo(id wire.PoPID) bool {
 
 // IsSendingTo reports whether the PoP gets customer packets from the site.
 func (s *Site) IsSendingTo(id wire.PoPID) bool {
-	return slices.ContainsFunc(s.Attachments, func(row Attachment) bool { return row.PoP == id && row.IsSending })
+	return slices.ContainsFunc(s.Attachments, func(attachment Attachment) bool { return attachment.PoP == id && attachment.IsSending })
+}
+
+// selectLivePoP returns the connected PoP that the site most probably uses, or 0.
+func (s *Site) selectLivePoP(assigned []*popView) wire.PoPID {
+	var receiving, inService, connected wire.PoPID
+	for _, pop := range assigned {
+		switch {
+		case !s.isConnectedTo(pop.id):
+		case s.IsSendingTo(pop.id):
+			receiving = cmp.Or(receiving, pop.id)
+		case pop.isInService:
+			inService = cmp.Or(inService, pop.id)
+		default:
+			connected = cmp.Or(connected, pop.id)
+		}
+	}
+	return cmp.Or(receiving, inService, connected, s.connectedPoPs[0])
 }
 
 func (s *Site) updateState(assigned []*popView) {
-	s.State, s.LivePoP = vasterlinev1.SiteStatus_UP, s.connectedPoPs[0]
-	bestRank := 0
-	for _, pop := range assigned {
-		rank := 1
-		if s.IsSendingTo(pop.id) {
-			rank = 3
-		} else if pop.isInService {
-			rank = 2
-		}
-		if rank > bestRank && s.isConnectedTo(pop.id) {
-			s.LivePoP, bestRank = pop.id, rank
-		}
-	}
-	switch {
+	switch s.LivePoP = s.selectLivePoP(assigned); {
 	case s.LivePoP != 0:
+		s.State = vasterlinev1.SiteStatus_UP
 	case !s.HasJoined():
 		s.State = vasterlinev1.SiteStatus_NOT_JOINED
 	case slices.ContainsFunc(assigned, func(pop *popView) bool { return pop.mayBeUsable }):
@@ -214,7 +219,7 @@ func (o *Observation) findSiteFaults(site *Site, primary *popView) {
 		addFault(subject, 0, fmt.Sprintf("site %s does not reach its primary PoP %s", site.Name, site.Pops[0]))
 	}
 	// A new leader may know only what the standby PoP measures, which hears the site seldom.
-	if !site.hasImpairedUplink() || !slices.ContainsFunc(site.Attachments, func(row Attachment) bool { return row.PoP == site.LivePoP }) {
+	if !site.hasImpairedUplink() || !slices.ContainsFunc(site.Attachments, func(attachment Attachment) bool { return attachment.PoP == site.LivePoP }) {
 		return
 	}
 	for _, uplink := range site.mergeUplinks() {
@@ -232,9 +237,16 @@ func (o *Observation) findSiteFaults(site *Site, primary *popView) {
 }
 
 func (o *Observation) countSite(state vasterlinev1.SiteStatus_State) {
-	counts := o.SiteCounts
-	*[...]*uint32{
-		vasterlinev1.SiteStatus_DOWN: &counts.Down, vasterlinev1.SiteStatus_DEGRADED: &counts.Degraded, vasterlinev1.SiteStatus_UNKNOWN: &counts.Unknown,
-		vasterlinev1.SiteStatus_UP: &counts.Up, vasterlinev1.SiteStatus_NOT_JOINED: &counts.NotJoined,
-	}[state]++
+	switch counts := o.SiteCounts; state {
+	case vasterlinev1.SiteStatus_DOWN:
+		counts.Down++
+	case vasterlinev1.SiteStatus_DEGRADED:
+		counts.Degraded++
+	case vasterlinev1.SiteStatus_UP:
+		counts.Up++
+	case vasterlinev1.SiteStatus_NOT_JOINED:
+		counts.NotJoined++
+	default:
+		counts.Unknown++
+	}
 }

@@ -149,7 +149,7 @@ func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDraine
 	}
 	for index, pop := range snapshot.Topology.PoPs {
 		table := snapshot.Tables[pop.ID]
-		if table == nil || snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN {
+		if table == nil || isKnownToBeDown(snapshot, index) {
 			continue
 		}
 		for _, entry := range table.Entries {

@@ -113,9 +113,6 @@ func Start(options Options) (*Process, error) {
 // PID returns the process ID.
 func (p *Process) PID() int { return p.command.Process.Pid }
 
-// Exited is closed once the child has been reaped.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
-
 // IsAlive reports whether the child is running or stopped. A nil Process is not alive.
 func (p *Process) IsAlive() bool {
 	if p == nil {
