@@ -84,7 +84,7 @@ func startWireGuardDevice(ctx context.Context, index int, hop hop, disableOffloa
 		return err
 	}
 	if disableOffload {
-		// wireguard-go has no setting for this. Without GSO, a veth device delivers no GRO train either.
+		// wireguard-go has no setting for this. Without GSO, a veth device delivers no GRO batch either.
 		*(*bool)(reflect.ValueOf(bind).Elem().FieldByName("ipv4TxOffload").Addr().UnsafePointer()) = false
 	}
 	_, err = runCommand(ctx, "", fmt.Sprintf("link set %[1]s txqueuelen 2000 up\nroute add %[2]s dev %[1]s", name, getSitePrefix(hop.edgeIndex)), "ip", "-batch", "-")

@@ -60,8 +60,8 @@ func formatIncident(incident *vasterlinev1.Incident) string {
 		return text.String()
 	}
 	table := newTextTable("SITE", "TENANT", "POP", "FROM", "FOR", "EFFECT")
-	for _, hit := range incident.Sites {
-		table.addRow(hit.Site, hit.Tenant, hit.Pop, hit.StartTime.AsTime().Format(time.TimeOnly), formatPeriod(hit.StartTime, hit.EndTime), formatEffect(incident, hit))
+	for _, impact := range incident.Sites {
+		table.addRow(impact.Site, impact.Tenant, impact.Pop, impact.StartTime.AsTime().Format(time.TimeOnly), formatPeriod(impact.StartTime, impact.EndTime), formatEffect(incident, impact))
 	}
 	for line := range strings.Lines(table.String()) {
 		text.WriteString("  " + line)
@@ -79,20 +79,20 @@ func formatPeriod(start, end *timestamppb.Timestamp) string {
 	return end.AsTime().Sub(start.AsTime()).Round(time.Second).String()
 }
 
-func formatEffect(incident *vasterlinev1.Incident, hit *vasterlinev1.SiteImpact) string {
+func formatEffect(incident *vasterlinev1.Incident, impact *vasterlinev1.SiteImpact) string {
 	var effects []string
-	if hit.Cause != incident.Cause {
-		effects = append(effects, hit.Cause)
+	if impact.Cause != incident.Cause {
+		effects = append(effects, impact.Cause)
 	}
-	if hit.UnreachableSeconds > 0 && hit.EndTime == nil {
-		effects = append(effects, fmt.Sprint("unreachable for at least ", time.Duration(hit.UnreachableSeconds)*time.Second))
-	} else if hit.UnreachableSeconds > 0 {
-		effects = append(effects, fmt.Sprint("unreachable for ", time.Duration(hit.UnreachableSeconds)*time.Second))
+	if impact.UnreachableSeconds > 0 && impact.EndTime == nil {
+		effects = append(effects, fmt.Sprint("unreachable for at least ", time.Duration(impact.UnreachableSeconds)*time.Second))
+	} else if impact.UnreachableSeconds > 0 {
+		effects = append(effects, fmt.Sprint("unreachable for ", time.Duration(impact.UnreachableSeconds)*time.Second))
 	}
-	if hit.MovedToPop != "" {
-		effects = append(effects, "moved to "+hit.MovedToPop)
+	if impact.MovedToPop != "" {
+		effects = append(effects, "moved to "+impact.MovedToPop)
 	}
-	switch route := hit.Route; {
+	switch route := impact.Route; {
 	case route == nil:
 	case route.After == route.Before:
 		effects = append(effects, fmt.Sprintf("%s stayed on %s", route.Class, route.Before))

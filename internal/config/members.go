@@ -34,8 +34,8 @@ func normalizeMembers(pop *vasterlinev1.Pop) *Error {
 	if err := validateLength("members", len(pop.Members), wire.MaxMembers); err != nil {
 		return err
 	}
-	for position, member := range pop.Members {
-		if err := normalizeMember(formatElement("members", position), pop, member); err != nil {
+	for elementIndex, member := range pop.Members {
+		if err := normalizeMember(formatElement("members", elementIndex), pop, member); err != nil {
 			return err
 		}
 	}
@@ -96,8 +96,8 @@ func setMemberDrained(pop *vasterlinev1.Pop, index uint32, request *vasterlinev1
 
 // listMemberClaims omits member 0, whose claims are those of the PoP itself.
 func listMemberClaims(pop *vasterlinev1.Pop) (claims []claim) {
-	for position, member := range pop.GetMembers() {
-		field := formatElement("members", position)
+	for elementIndex, member := range pop.GetMembers() {
+		field := formatElement("members", elementIndex)
 		if identity := member.Identity; identity != nil {
 			claims = append(claims, newKeyClaim(field+".identity", identity), claim{field + ".identity.node_id", formatNodeResource(identity.NodeId)})
 		}

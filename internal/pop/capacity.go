@@ -11,7 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// maxPaddingSize fits a datagram on a narrow path.
+// maxPaddingSize fits a datagram on an MTU-limited path.
 const maxPaddingSize = 1100
 
 // configureCapacities declares the ports and paths of next.

@@ -16,7 +16,7 @@ func formatSignedText(update *controlv1.SignedConfig) []byte {
 	return fmt.Appendf(nil, "vasterline configuration 1\n%d\n%d\n%x\n%x\n", update.GetGeneration(), update.GetRevision(), signature.GetDigest(), signature.GetHighWaterMark())
 }
 
-// Sign returns c with a signature that also covers high-water mark.
+// Sign returns c with a signature that also covers highWaterMark.
 func (c *Config) Sign(authority *pki.Authority, highWaterMark *controlv1.HighWaterMark) (*Config, error) {
 	encodedHighWaterMark, err := proto.Marshal(highWaterMark)
 	if err != nil {

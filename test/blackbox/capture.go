@@ -118,26 +118,26 @@ func (s *capture) addPacket(now time.Duration, packet []byte) {
 	if s.popByAddress[key.destination] == 0 || !s.isPoPHost[key.source.Addr()] {
 		return
 	}
-	for train := udp[udpHeaderLength:]; len(train) > 0; {
-		length := findDatagramLength(train)
+	for batch := udp[udpHeaderLength:]; len(batch) > 0; {
+		length := findDatagramLength(batch)
 		s.byteCounts[key] += header.Len + udpHeaderLength + length
-		for _, value := range findRoutedRecords(train[:length]) {
+		for _, value := range findRoutedRecords(batch[:length]) {
 			s.addRoutedRecord(now, key, value)
 		}
-		train = train[length:]
+		batch = batch[length:]
 	}
 }
 
-// findDatagramLength splits a train that the capture sees before segmentation offload does: the
-// next datagram repeats the lane, the session index and the high bytes of the counter.
-func findDatagramLength(train []byte) int {
+// findDatagramLength splits a GSO batch that the capture sees before segmentation offload does: the
+// next datagram repeats the sequence space, the session index and the high bytes of the counter.
+func findDatagramLength(batch []byte) int {
 	const minLength = datagramHeaderLength + tagLength
-	if len(train) > minLength {
-		if offset := bytes.Index(train[minLength+1:], train[1:8]); offset >= 0 {
+	if len(batch) > minLength {
+		if offset := bytes.Index(batch[minLength+1:], batch[1:8]); offset >= 0 {
 			return minLength + offset
 		}
 	}
-	return len(train)
+	return len(batch)
 }
 
 // findRoutedRecords returns the route header and payload of each customer packet in a datagram between PoPs.
@@ -179,7 +179,7 @@ func (s *capture) addRoutedRecord(now time.Duration, key pathSecond, value []byt
 	for ; len(list) >= 2; list = list[2:] {
 		h.Segments = append(h.Segments, binary.BigEndian.Uint16(list))
 	}
-	// The flow label, payload key, lane and counter repeat after 1 in 256 rekeys, but the ciphertext does not.
+	// The flow label, payload key, sequence space and counter repeat after 1 in 256 rekeys, but the ciphertext does not.
 	h.Packet = fmt.Sprintf("%x-%x-%d", header[11:routeHeaderLength], ciphertext, copyIndex)
 	s.hops = append(s.hops, h)
 }

@@ -144,8 +144,8 @@ func TestReceiverDetectsEveryChangedByte(t *testing.T) {
 	}
 }
 
-// buildTrainPacket returns an IP packet with two datagrams: a routed record, and the head of one.
-func buildTrainPacket() []byte {
+// buildGSOPacket returns an IP packet with two datagrams: a routed record, and the head of one.
+func buildGSOPacket() []byte {
 	header, tag := []byte{0x2c, 0, 1, 2, 3, 4, 15: 0}, make([]byte, tagLength)
 	routed := []byte{recordRouted << 3, 28, 1, 1 << 5, 12: 7, 27: 1 << 4, 29: 2 << 4}
 	return slices.Concat([]byte{0x45, 9: 17, 12: 127, 0, 0, 1, 127, 0, 0, 2, 0, 9, 0, 9, 27: 0},
@@ -159,18 +159,18 @@ func capturePacket(packet []byte) *capture {
 	return state
 }
 
-func TestCaptureSplitsTrainsAndReadsHeads(t *testing.T) {
-	state := capturePacket(buildTrainPacket())
+func TestCaptureSplitsGSOBatchesAndReadsHeads(t *testing.T) {
+	state := capturePacket(buildGSOPacket())
 	require.Len(t, state.hops, 2)
 	for _, h := range state.hops {
 		assert.Equal(t, hop{Packet: h.Packet, Epoch: 7, Segments: []uint16{1 << 4, 2 << 4}, Index: 1, Receiver: 2}, h)
 	}
-	assert.Equal(t, []int{len(buildTrainPacket()) + 28}, slices.Collect(maps.Values(state.byteCounts)))
+	assert.Equal(t, []int{len(buildGSOPacket()) + 28}, slices.Collect(maps.Values(state.byteCounts)))
 	assert.Len(t, state.hasBulk, 1)
 }
 
 func FuzzCapture(f *testing.F) {
-	f.Add(buildTrainPacket())
+	f.Add(buildGSOPacket())
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		assert.LessOrEqual(t, len(capturePacket(packet).hops), len(packet)/routeHeaderLength)
 	})

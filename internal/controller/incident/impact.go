@@ -25,41 +25,41 @@ func findSite(observation *monitor.Observation, site *monitor.Site) *monitor.Sit
 	return &observation.Sites[index]
 }
 
-// recordImpact notes that root hits site now.
-func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site) *impact {
+// recordImpact notes that root affects site now.
+func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site) *trackedImpact {
 	owner, now := root.incident, e.current.Time
-	hit := owner.impacts[site.Id]
-	if hit == nil {
-		hit = &impact{siteID: site.Id, tenantID: site.TenantID, SiteImpact: &vasterlinev1.SiteImpact{
+	impact := owner.impacts[site.Id]
+	if impact == nil {
+		impact = &trackedImpact{siteID: site.Id, tenantID: site.TenantID, SiteImpact: &vasterlinev1.SiteImpact{
 			Site: site.Name, Tenant: site.Tenant, StartTime: timestamppb.New(now), Pop: e.before.GetPoPName(findSite(e.before, site).LivePoP),
 		}}
-		owner.impacts[site.Id] = hit
+		owner.impacts[site.Id] = impact
 	}
-	if hit.Cause == "" || replacesCause(root.Severity, hit.severity, now.Sub(hit.StartTime.AsTime())) {
-		owner.setText(&hit.Cause, e.current.DescribeFault(root.Fault))
-		hit.severity = root.Severity
+	if impact.Cause == "" || replacesCause(root.Severity, impact.severity, now.Sub(impact.StartTime.AsTime())) {
+		owner.setText(&impact.Cause, e.current.DescribeFault(root.Fault))
+		impact.severity = root.Severity
 	}
-	owner.hasChanged = owner.hasChanged || hit.EndTime != nil
-	hit.observedAt, hit.EndTime = now, nil
-	return hit
+	owner.hasChanged = owner.hasChanged || impact.EndTime != nil
+	impact.observedAt, impact.EndTime = now, nil
+	return impact
 }
 
 // recordSiteImpact takes a site of the current observation that has a fault of its own.
 func (e evaluation) recordSiteImpact(root *ownedFault, site *monitor.Site) {
-	hit := e.recordImpact(root, site)
-	if site.State == vasterlinev1.SiteStatus_DOWN && !hit.unreachableAt.Equal(e.current.Time) {
-		hit.UnreachableSeconds++
+	impact := e.recordImpact(root, site)
+	if site.State == vasterlinev1.SiteStatus_DOWN && !impact.unreachableAt.Equal(e.current.Time) {
+		impact.UnreachableSeconds++
 		// A site that stays down must not rewrite its incident forever.
-		root.incident.hasChanged = root.incident.hasChanged || hit.UnreachableSeconds&(hit.UnreachableSeconds-1) == 0
-		hit.unreachableAt = e.current.Time
+		root.incident.hasChanged = root.incident.hasChanged || impact.UnreachableSeconds&(impact.UnreachableSeconds-1) == 0
+		impact.unreachableAt = e.current.Time
 	}
 	hasLostPoP := root.GetKind() == vasterlinev1.Incident_POP
 	if hasLostPoP {
-		hit.Pop = site.Pops[0]
+		impact.Pop = site.Pops[0]
 	}
 	// The standby PoP of a dead site takes longer to notice, so only traffic proves that a site has moved.
-	if livePoP := e.current.GetPoPName(site.LivePoP); livePoP != "" && livePoP != hit.Pop && (hasLostPoP || site.IsSendingTo(site.LivePoP)) {
-		root.incident.setText(&hit.MovedToPop, livePoP)
+	if livePoP := e.current.GetPoPName(site.LivePoP); livePoP != "" && livePoP != impact.Pop && (hasLostPoP || site.IsSendingTo(site.LivePoP)) {
+		root.incident.setText(&impact.MovedToPop, livePoP)
 	}
 }
 
@@ -129,8 +129,8 @@ func (e evaluation) findFailedRoutes(failedPaths map[monitor.Subject]*ownedFault
 }
 
 func (e evaluation) recordRouteImpact(site *monitor.Site, demand monitor.Demand, route *failedRoute) {
-	hit, class := e.recordImpact(route.root, site), e.before.FindClass(uint32(demand.Class))
-	if hit.Route != nil && class.Priority <= hit.routePriority {
+	impact, class := e.recordImpact(route.root, site), e.before.FindClass(uint32(demand.Class))
+	if impact.Route != nil && class.Priority <= impact.routePriority {
 		return
 	}
 	if route.change == nil {
@@ -142,7 +142,7 @@ func (e evaluation) recordRouteImpact(site *monitor.Site, demand monitor.Demand,
 			}
 		}
 	}
-	hit.Route, hit.routePriority, route.root.incident.hasChanged = route.change, class.Priority, true
+	impact.Route, impact.routePriority, route.root.incident.hasChanged = route.change, class.Priority, true
 }
 
 func formatRoute(observation *monitor.Observation, list wire.SegmentList) (_ string, isWorking bool) {

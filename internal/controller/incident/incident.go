@@ -34,14 +34,14 @@ type openIncident struct {
 	faults   []monitor.Fault
 	severity float64
 	// impacts is by site ID.
-	impacts               map[uint32]*impact
+	impacts               map[uint32]*trackedImpact
 	observedAt, writtenAt time.Time
 	hasChanged            bool
 	// No impact ends before heldUntil, because a new leader lacks the reports of some sites.
 	heldUntil time.Time
 }
 
-type impact struct {
+type trackedImpact struct {
 	*vasterlinev1.SiteImpact
 	siteID, tenantID uint32
 	severity         float64
@@ -51,7 +51,7 @@ type impact struct {
 }
 
 func newOpenIncident(header *vasterlinev1.Incident) *openIncident {
-	return &openIncident{Incident: header, subjects: map[monitor.Subject]bool{}, impacts: map[uint32]*impact{}}
+	return &openIncident{Incident: header, subjects: map[monitor.Subject]bool{}, impacts: map[uint32]*trackedImpact{}}
 }
 
 // decodeIncident returns an incident without subjects.
@@ -59,7 +59,7 @@ func decodeIncident(record *historyv1.Record, observedAt time.Time) *openInciden
 	decoded := newOpenIncident(proto.CloneOf(record.Incident))
 	decoded.observedAt, decoded.severity = observedAt, record.Severity
 	for index, siteID := range record.SiteIds {
-		decoded.impacts[siteID] = &impact{
+		decoded.impacts[siteID] = &trackedImpact{
 			SiteImpact: decodeImpact(record, index), siteID: siteID, tenantID: record.TenantIds[index], severity: min(record.Severity, 1), observedAt: observedAt,
 		}
 	}
@@ -103,9 +103,9 @@ func (i *openIncident) updateState(current *monitor.Observation) {
 		i.observedAt, i.faults = current.Time, nil
 	}
 	hasReports := current.HasReports() && current.Time.After(i.heldUntil)
-	for _, hit := range i.impacts {
-		if hit.EndTime == nil && (hasReports && hit.observedAt.Before(current.Time) || len(i.subjects) == 0) {
-			hit.EndTime, i.hasChanged = timestamppb.New(hit.observedAt.Add(monitor.Interval)), true
+	for _, impact := range i.impacts {
+		if impact.EndTime == nil && (hasReports && impact.observedAt.Before(current.Time) || len(i.subjects) == 0) {
+			impact.EndTime, i.hasChanged = timestamppb.New(impact.observedAt.Add(monitor.Interval)), true
 		}
 	}
 	if len(i.subjects) == 0 {
@@ -131,15 +131,15 @@ func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Rec
 	for subject := range i.subjects {
 		record.Subjects = append(record.Subjects, uint64(subject))
 	}
-	for _, hit := range slices.SortedFunc(maps.Values(i.impacts), compareImpacts) {
-		encoded, _ := proto.Marshal(hit.SiteImpact) // Its strings are made of validated names.
-		record.Impacts, record.SiteIds, record.TenantIds = append(record.Impacts, encoded), append(record.SiteIds, hit.siteID), append(record.TenantIds, hit.tenantID)
-		hitPeriod := newPeriod(hit.StartTime, hit.EndTime)
-		record.StartTimesMs, record.EndTimesMs = append(record.StartTimesMs, hitPeriod.startMs), append(record.EndTimesMs, hitPeriod.endMs)
+	for _, impact := range slices.SortedFunc(maps.Values(i.impacts), compareImpacts) {
+		encoded, _ := proto.Marshal(impact.SiteImpact) // Its strings are made of validated names.
+		record.Impacts, record.SiteIds, record.TenantIds = append(record.Impacts, encoded), append(record.SiteIds, impact.siteID), append(record.TenantIds, impact.tenantID)
+		impactPeriod := newPeriod(impact.StartTime, impact.EndTime)
+		record.StartTimesMs, record.EndTimesMs = append(record.StartTimesMs, impactPeriod.startMs), append(record.EndTimesMs, impactPeriod.endMs)
 	}
 	return record
 }
 
-func compareImpacts(left, right *impact) int {
+func compareImpacts(left, right *trackedImpact) int {
 	return cmp.Or(cmp.Compare(right.UnreachableSeconds, left.UnreachableSeconds), cmp.Compare(right.MovedToPop, left.MovedToPop), cmp.Compare(left.Site, right.Site))
 }

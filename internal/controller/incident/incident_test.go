@@ -25,7 +25,7 @@ func countSeconds(start, end *timestamppb.Timestamp) float64 {
 	return end.AsTime().Sub(start.AsTime()).Seconds()
 }
 
-func TestALossyPathHitsBothEndsOfItsCall(t *testing.T) {
+func TestALossyPathAffectsBothEndsOfItsCall(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		observation := s.monitor.GetObservation()
 		assert.Equal(t, vasterlinev1.NetworkHealth_HEALTHY, observation.Health.State)
@@ -35,9 +35,9 @@ func TestALossyPathHitsBothEndsOfItsCall(t *testing.T) {
 		incidents := s.listIncidents()
 		require.Equal(t, []string{"5.0% loss on path p1 to p2 (a)"}, listCauses(incidents))
 		require.Len(t, incidents[0].Sites, 2)
-		for index, hit := range incidents[0].Sites {
-			assert.Equal(t, []string{fmt.Sprint("s", 2*index), "p0 -a-> p1 -a-> p2", "p0 -a-> p1 -b-> p2"}, []string{hit.Site, hit.Route.Before, hit.Route.After})
-			assert.InDelta(t, 2, countSeconds(hit.StartTime, hit.EndTime), 1)
+		for index, impact := range incidents[0].Sites {
+			assert.Equal(t, []string{fmt.Sprint("s", 2*index), "p0 -a-> p1 -a-> p2", "p0 -a-> p1 -b-> p2"}, []string{impact.Site, impact.Route.Before, impact.Route.After})
+			assert.InDelta(t, 2, countSeconds(impact.StartTime, impact.EndTime), 1)
 		}
 		assert.Nil(t, incidents[0].EndTime)
 	})
@@ -162,7 +162,7 @@ func TestAnOpenIncidentOutlastsTheRetention(t *testing.T) {
 	})
 }
 
-// fillStore adds one incident a second, up to the size limit. Each hits siteCount of 9,000 sites.
+// fillStore adds one incident a second, up to the size limit. Each affects siteCount of 9,000 sites.
 func fillStore(store *history.Store, siteCount uint32) {
 	observation := &monitor.Observation{Snapshot: &planner.Snapshot{}}
 	for id, byteCount := uint32(1), 0; byteCount < history.DefaultMaxBytes*7/10; id++ {
@@ -170,7 +170,7 @@ func fillStore(store *history.Store, siteCount uint32) {
 		added := newOpenIncident(&vasterlinev1.Incident{Id: uint64(id), StartTime: start, EndTime: end, Cause: "provider a is down (14280 of 14280 paths)"})
 		for index := range siteCount {
 			site := (id+index)%9000 + 1
-			added.impacts[site] = &impact{siteID: site, tenantID: site%2 + 1, SiteImpact: &vasterlinev1.SiteImpact{
+			added.impacts[site] = &trackedImpact{siteID: site, tenantID: site%2 + 1, SiteImpact: &vasterlinev1.SiteImpact{
 				Site: fmt.Sprint("site-", site), Tenant: "tenant", StartTime: start, EndTime: start, Cause: added.Cause,
 				Route: &vasterlinev1.RouteChange{Class: "voice", Before: "iad -a-> lhr", After: "iad -b-> lhr"},
 			}}

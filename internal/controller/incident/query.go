@@ -65,7 +65,7 @@ func (p period) overlapsPeriod(other period) bool {
 	return p.startMs <= other.endMs && other.startMs <= p.endMs
 }
 
-// selectSites returns nil if the query asks for sites that the incident did not hit.
+// selectSites returns nil if the query asks for sites that the incident did not affect.
 func (q Query) selectSites(record *historyv1.Record, requested period, siteLimit int) *vasterlinev1.Incident {
 	header, hasSiteFilter := record.Incident, q.TenantID != 0 || len(q.SiteIDs) > 0
 	var sites []*vasterlinev1.SiteImpact
@@ -99,15 +99,15 @@ func (q Query) removeOtherSites(match *vasterlinev1.Incident) *vasterlinev1.Inci
 	if match.SiteCount > 1 {
 		match.Cause += fmt.Sprintf("; and %d more", match.SiteCount-1)
 	}
-	for _, hit := range match.Sites {
-		if hit.Pop != "" && !slices.Contains(match.Pops, hit.Pop) {
-			match.Pops = append(match.Pops, hit.Pop)
+	for _, impact := range match.Sites {
+		if impact.Pop != "" && !slices.Contains(match.Pops, impact.Pop) {
+			match.Pops = append(match.Pops, impact.Pop)
 		}
-		if hit.StartTime.AsTime().Before(match.StartTime.AsTime()) {
-			match.StartTime = hit.StartTime
+		if impact.StartTime.AsTime().Before(match.StartTime.AsTime()) {
+			match.StartTime = impact.StartTime
 		}
-		if match.EndTime != nil && (hit.EndTime == nil || hit.EndTime.AsTime().After(match.EndTime.AsTime())) {
-			match.EndTime = hit.EndTime
+		if match.EndTime != nil && (impact.EndTime == nil || impact.EndTime.AsTime().After(match.EndTime.AsTime())) {
+			match.EndTime = impact.EndTime
 		}
 	}
 	if q.Pop != "" && !slices.Contains(match.Pops, q.Pop) {

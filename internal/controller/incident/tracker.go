@@ -1,5 +1,5 @@
 // Package incident groups the faults that the monitor observes by their cause, records which sites they
-// hit, and answers queries about them (journal/incident-history.md).
+// affect, and answers queries about them (journal/incident-history.md).
 package incident
 
 import (
@@ -21,8 +21,8 @@ const (
 	windowRadius = 3
 	// groupingTime is how long an incident takes in new faults of its kind.
 	groupingTime = 5 * time.Second
-	// lingerTime is how long a fault must be absent to have ended. It covers a new leader's wait for all site reports.
-	lingerTime = 8 * time.Second
+	// clearDelay is how long a fault must be absent to have ended. It covers a new leader's wait for all site reports.
+	clearDelay = 8 * time.Second
 	// adoptionInterval is how often the history is searched for the open incidents of other leaders.
 	adoptionInterval = time.Minute
 )
@@ -144,7 +144,7 @@ func (t *Tracker) adoptIncidents(now time.Time) {
 			continue
 		}
 		adopted := decodeIncident(record, now.Add(-monitor.Interval))
-		adopted.heldUntil = now.Add(lingerTime)
+		adopted.heldUntil = now.Add(clearDelay)
 		for _, subject := range record.Subjects {
 			if subject := monitor.Subject(subject); t.owners[subject] == nil {
 				t.owners[subject], adopted.subjects[subject] = &ownedFault{incident: adopted, observedAt: now}, true
@@ -158,7 +158,7 @@ func (t *Tracker) adoptIncidents(now time.Time) {
 func (t *Tracker) updateIncidents(current *monitor.Observation) {
 	// Without reports, nothing is known to have recovered.
 	hasReports := current.HasReports()
-	hasEnded := func(observedAt time.Time) bool { return hasReports && current.Time.Sub(observedAt) > lingerTime }
+	hasEnded := func(observedAt time.Time) bool { return hasReports && current.Time.Sub(observedAt) > clearDelay }
 	maps.DeleteFunc(t.owners, func(subject monitor.Subject, root *ownedFault) bool {
 		if hasEnded(root.observedAt) {
 			delete(root.incident.subjects, subject)

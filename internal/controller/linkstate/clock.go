@@ -17,7 +17,7 @@ import (
 // working paths changes, is applied afterwards, to all paths at once.
 
 const (
-	// These are standard deviations: of a fit between hosts without lateness, whose reports differ in age, of
+	// These are standard deviations: of a fit between hosts without host delay, whose reports differ in age, of
 	// an unknown clock's drift, and of the change in drift in one second.
 	fitErrorMicros, unknownDriftPPM, driftWanderPPM = 100, 70, 1
 	// A step beyond jumpDeviations is a jump of the offset. It adds jumpDriftPPM to the error of the drift.
@@ -51,9 +51,9 @@ func (c *clockState) predictOffset(now time.Time) uint32 {
 }
 
 // update is a Kalman filter. A host that is late in one direction looks like a clock that has moved,
-// so latenessMicros counts as error of the fit. What the drift does not explain goes into the correction.
-func (c *clockState) update(bootID, offsetMicros uint32, latenessMicros float64, now time.Time) {
-	predicted, fitVariance := c.predictOffset(now), fitErrorMicros*fitErrorMicros+latenessMicros*latenessMicros
+// so hostDelayMicros counts as error of the fit. What the drift does not explain goes into the correction.
+func (c *clockState) update(bootID, offsetMicros uint32, hostDelayMicros float64, now time.Time) {
+	predicted, fitVariance := c.predictOffset(now), fitErrorMicros*fitErrorMicros+hostDelayMicros*hostDelayMicros
 	if step := float64(int32(offsetMicros - predicted)); c.hasFit(bootID) && math.Abs(step) < maxFitStepMicros {
 		step = math.Round(c.filterStep(step, fitVariance, now.Sub(c.fittedAt).Seconds()))
 		offsetMicros = predicted + uint32(int32(step))
@@ -141,8 +141,8 @@ func (d *Database) fitClocks(now time.Time) {
 	}
 	for index, pop := range d.pops {
 		if fit.isFitted[index] {
-			pop.lateness.update(fit.observations[index], now)
-			pop.clock.update(bootIDs[index], fit.offsets[index], pop.lateness.peakMicros, now)
+			pop.hostDelay.update(fit.observations[index], now)
+			pop.clock.update(bootIDs[index], fit.offsets[index], pop.hostDelay.peakMicros, now)
 		}
 	}
 }
@@ -175,7 +175,7 @@ func (p *peerState) findFastestSample() delaySample {
 
 // fitComponent assigns offsets in breadth-first order, and then refines them with all peers known.
 func (f *clockFit) fitComponent(root int) (members []int) {
-	const sweepCount = 2
+	const iterationCount = 2
 	f.isFitted[root] = true
 	members = []int{root}
 	for head := 0; head < len(members); head++ {
@@ -186,7 +186,7 @@ func (f *clockFit) fitComponent(root int) (members []int) {
 			}
 		}
 	}
-	for range sweepCount {
+	for range iterationCount {
 		for _, pop := range members {
 			f.offsets[pop] = f.computeMedianOffset(pop)
 		}

@@ -33,9 +33,9 @@ type popState struct {
 	ports     [wire.MaxProviders]portState
 	portLoads [wire.MaxProviders]struct{ sentBps, receivedBps uint64 }
 	// peers holds the outbound paths, by PoP index.
-	peers    []peerState
-	clock    clockState
-	lateness lateness
+	peers     []peerState
+	clock     clockState
+	hostDelay hostDelay
 }
 
 type portState struct {

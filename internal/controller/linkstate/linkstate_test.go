@@ -21,9 +21,9 @@ var startTime = time.Unix(1e9, 0)
 type fixture struct {
 	*Database
 	*solvertest.Reporter
-	t          testing.TB
-	elapsed    time.Duration
-	silentPoPs []int
+	t               testing.TB
+	elapsed         time.Duration
+	unreportingPoPs []int
 	// ports is added to the reports of PoP 0.
 	ports []*controlv1.PortReport
 	// queueMicros is added to the round trips that PoP 0 reports.
@@ -41,7 +41,7 @@ func (f *fixture) runReports(duration time.Duration) (topology *solver.Topology)
 	for end := f.elapsed + duration; f.elapsed < end; {
 		f.elapsed += 500 * time.Millisecond
 		for index := range f.Topology.PoPs {
-			if slices.Contains(f.silentPoPs, index) {
+			if slices.Contains(f.unreportingPoPs, index) {
 				continue
 			}
 			sentAt := f.elapsed - time.Duration(index%5)*100*time.Millisecond
@@ -129,10 +129,10 @@ func TestJitterIsFiltered(t *testing.T) {
 	assert.Less(t, filtered, unfiltered/3)
 }
 
-func TestSilentPoPTakesItsStateFromItsPeers(t *testing.T) {
+func TestPoPWithoutReportsTakesItsStateFromItsPeers(t *testing.T) {
 	f := newFixture(t, solvertest.NewChain(4, 1e8, 1e9))
 	f.runReports(10 * time.Second)
-	f.silentPoPs = []int{1, 2}
+	f.unreportingPoPs = []int{1, 2}
 	solvertest.SetProviderState(f.Topology, 3, solver.PathDown)
 	f.RestartPoP(1)
 	requireStates := func(measured *solver.Topology) {
@@ -153,7 +153,7 @@ func TestSilentPoPTakesItsStateFromItsPeers(t *testing.T) {
 
 func TestPoPThatNeverReportedMirrorsItsInboundPaths(t *testing.T) {
 	f := newFixture(t, solvertest.NewChain(3, 1e8, 1e9))
-	f.silentPoPs = []int{1}
+	f.unreportingPoPs = []int{1}
 	path := f.runReports(time.Second).Path(1, 2, 0)
 	assert.Equal(t, solver.PathUp, path.State)
 	assert.InDelta(t, 10_000, path.DelayMicros, 300)

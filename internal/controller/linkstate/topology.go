@@ -43,7 +43,7 @@ func (d *Database) BuildTopology(now time.Time) *solver.Topology {
 	}
 	d.setReportedStates(topology, now)
 	if hasWideFailure {
-		d.anticipateVerdicts(topology, now)
+		d.anticipateFailures(topology, now)
 	}
 	d.inferHeadlessStates(topology)
 	d.applyPortFailures(topology, now)

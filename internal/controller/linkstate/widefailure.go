@@ -57,9 +57,9 @@ func (d *Database) hasWideFailure(now time.Time) bool {
 	return pairCount > 2*len(d.pops)
 }
 
-// anticipateVerdicts applies during a wide failure. A missed probe is then far more likely part of it
+// anticipateFailures applies during a wide failure. A missed probe is then far more likely part of it
 // than a lost datagram, and a single dead path that still looks up attracts the routes of all the others.
-func (d *Database) anticipateVerdicts(topology *solver.Topology, now time.Time) {
+func (d *Database) anticipateFailures(topology *solver.Topology, now time.Time) {
 	for from, pop := range d.pops {
 		for to := range pop.peers {
 			hasFailed := now.Sub(pop.peers[to].failedAt) < ReportTimeout

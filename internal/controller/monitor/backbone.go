@@ -55,10 +55,10 @@ func (o *observer) findNodeFaults(current *Observation) (isInService []bool) {
 	return isInService
 }
 
-// pathTally counts the paths of a port or provider.
-type pathTally struct{ pathCount, downCount, lossyCount, lossSum float64 }
+// pathCounts counts the paths of a port or provider.
+type pathCounts struct{ pathCount, downCount, lossyCount, lossSum float64 }
 
-func (t *pathTally) addPath(severity float64, hasFault bool) {
+func (t *pathCounts) addPath(severity float64, hasFault bool) {
 	if t.pathCount++; hasFault && severity == 1 {
 		t.downCount++
 	} else if hasFault {
@@ -66,11 +66,11 @@ func (t *pathTally) addPath(severity float64, hasFault bool) {
 	}
 }
 
-func (t *pathTally) hasFailed() bool {
+func (t *pathCounts) hasFailed() bool {
 	return t.pathCount > 1 && t.downCount+t.lossyCount > failedFraction*t.pathCount
 }
 
-func (t *pathTally) buildFault(subject Subject, name string, pop wire.PoPID) Fault {
+func (t *pathCounts) buildFault(subject Subject, name string, pop wire.PoPID) Fault {
 	fault := Fault{Subject: subject, Severity: (t.downCount + t.lossSum) / t.pathCount, PoPs: [2]wire.PoPID{pop}}
 	severity, count := 1.0, t.downCount
 	if t.lossyCount > t.downCount {
@@ -116,8 +116,8 @@ func (o *Observation) findProviderFaults(provider *vasterlinev1.Provider, isInSe
 			indexes = append(indexes, index)
 		}
 	}
-	var total pathTally
-	outbound, inbound := make([]pathTally, len(pops)), make([]pathTally, len(pops))
+	var total pathCounts
+	outbound, inbound := make([]pathCounts, len(pops)), make([]pathCounts, len(pops))
 	for _, from := range indexes {
 		for _, to := range indexes {
 			if from == to {
@@ -144,20 +144,20 @@ func (o *Observation) findProviderFaults(provider *vasterlinev1.Provider, isInSe
 	}
 }
 
-// findPortFaults takes tallies by PoP index, and returns one in which each port counts as a path.
-func (o *Observation) findPortFaults(provider *vasterlinev1.Provider, outbound, inbound []pathTally) (ports pathTally) {
+// findPortFaults takes counts by PoP index, and returns counts in which each port counts as a path.
+func (o *Observation) findPortFaults(provider *vasterlinev1.Provider, outbound, inbound []pathCounts) (ports pathCounts) {
 	pops, id := o.Topology.PoPs, uint8(provider.Id)
 	for index := range pops {
-		tally := &outbound[index]
-		if !tally.hasFailed() {
-			tally = &inbound[index]
+		counts := &outbound[index]
+		if !counts.hasFailed() {
+			counts = &inbound[index]
 		}
-		if tally.pathCount > 0 {
-			ports.addPath(1, tally.hasFailed())
+		if counts.pathCount > 0 {
+			ports.addPath(1, counts.hasFailed())
 		}
-		if tally.hasFailed() {
+		if counts.hasFailed() {
 			subject := NewSubject(vasterlinev1.Incident_PORT, uint32(pops[index].ID), 0, id)
-			o.Faults = append(o.Faults, tally.buildFault(subject, fmt.Sprintf("port %s of PoP %s", provider.Name, o.PoPs[index].Name), pops[index].ID))
+			o.Faults = append(o.Faults, counts.buildFault(subject, fmt.Sprintf("port %s of PoP %s", provider.Name, o.PoPs[index].Name), pops[index].ID))
 		}
 	}
 	return ports

@@ -104,10 +104,10 @@ func TestPlannedRevisionWaitsForTheSolve(t *testing.T) {
 
 func TestDrainIsSafeOnlyOnceNoTrafficCanArrive(t *testing.T) {
 	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
-		getStatus := func(silentPoP uint32, packetsPerSecond uint64) *vasterlinev1.PopStatus {
+		getStatus := func(unreportingPoP uint32, packetsPerSecond uint64) *vasterlinev1.PopStatus {
 			model.EditReport = func(report *controlv1.Report) bool {
 				report.CustomerPacketsPerSecond = packetsPerSecond
-				return report.Pop != silentPoP
+				return report.Pop != unreportingPoP
 			}
 			model.Run(3 * time.Second)
 			return callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{Pop: "p1"}).Pops[0]

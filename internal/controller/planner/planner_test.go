@@ -109,13 +109,13 @@ func TestProviderOutageIsRepairedWithinOneSecondAndThreeEpochs(t *testing.T) {
 	})
 }
 
-func TestCableCutIsRepairedInOneEpochBeforeAnyVerdictOnItsLongPaths(t *testing.T) {
+func TestCableCutIsRepairedInOneEpochBeforeItsLongPathsAreReportedDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const popCount = 12
 		model := plannertest.NewModel(t, solvertest.NewMesh(popCount, 1e8, 1e9, func(_, _, provider int) int32 { return 10_000 << provider }))
 		model.ElectLeader("")
 		model.Run(5 * time.Second)
-		// Provider 0 has its verdicts at once, and provider 1 is silent.
+		// Provider 0 is reported down at once, and the probes of provider 1 are overdue.
 		solvertest.SetProviderState(model.Topology, 0, solver.PathDown)
 		model.EditReport = func(report *controlv1.Report) bool {
 			for row := 0; row < len(report.Paths.States); row += solvertest.ProviderCount - 1 {

@@ -90,7 +90,7 @@ func newRegionModel(t *testing.T, seed uint64) *regionModel {
 	return m
 }
 
-func (m *regionModel) sampleLateness(from, to, datagramCount int) float64 {
+func (m *regionModel) sampleHostDelay(from, to, datagramCount int) float64 {
 	least := math.Inf(1)
 	for range datagramCount {
 		micros := 200 * m.random.ExpFloat64()
@@ -102,7 +102,7 @@ func (m *regionModel) sampleLateness(from, to, datagramCount int) float64 {
 	return least
 }
 
-// editReport adds lateness as a link measures it: the minimum of 1.5 s, which an idle path learns
+// editReport adds host delay as a link measures it: the minimum of 1.5 s, which an idle path learns
 // one interval later and from fewer datagrams.
 func (m *regionModel) editReport(report *controlv1.Report) bool {
 	from, row := int(report.Pop-1), 0
@@ -116,7 +116,7 @@ func (m *regionModel) editReport(report *controlv1.Report) bool {
 		if callCount := m.callCounts[popPair{from, to}]; callCount > 0 {
 			addDemand(report, uint32(to+1), solvertest.Voice, callCount, 1e5*float64(callCount))
 		}
-		inboundMicros := m.sampleLateness(to, from, solvertest.ProviderCount)
+		inboundMicros := m.sampleHostDelay(to, from, solvertest.ProviderCount)
 		for provider := range solvertest.ProviderCount {
 			index := m.Topology.PathIndex(from, to, provider)
 			if m.Topology.Paths[index].State == solver.PathDown {
@@ -125,11 +125,11 @@ func (m *regionModel) editReport(report *controlv1.Report) bool {
 			minima := m.minima[index][:]
 			copy(minima[1:], minima)
 			if m.isBusy[index] {
-				minima[0], minima = m.sampleLateness(from, to, 25), minima[:3]
+				minima[0], minima = m.sampleHostDelay(from, to, 25), minima[:3]
 				excessMicros := max(m.queues[from][0].rangeMicros+m.queues[to][1].rangeMicros-8000, 0)
 				report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{Peer: uint32(to + 1), Provider: uint32(provider), SentBps: 1e5, DelayExcessUs: uint32(excessMicros)})
 			} else {
-				minima[0], minima = m.sampleLateness(from, to, 1), minima[1:]
+				minima[0], minima = m.sampleHostDelay(from, to, 1), minima[1:]
 			}
 			report.Paths.RawDelaysUs[row] += uint32(slices.Min(minima))
 			report.Paths.RoundTripsUs[row] += uint32(slices.Min(minima) + inboundMicros)

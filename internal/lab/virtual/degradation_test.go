@@ -126,7 +126,7 @@ func TestSiteAvoidsItsPoPWhileTheAccessLinkIsLossy(t *testing.T) {
 	})
 }
 
-func TestLargePacketsCrossWhenEveryPathIsNarrow(t *testing.T) {
+func TestLargePacketsCrossWhenEveryPathIsMTULimited(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 8, popCount: 3, initialFaults: []string{"{action: set_paths, mtu: 1280}"}}, func(b *backbone) {
 		b.assertNoLoss(observeFlows(b.startMesh(large), 5*time.Second, func() {}))
@@ -154,7 +154,7 @@ func TestJitterDuplicationAndDriftMoveNothing(t *testing.T) {
 	})
 }
 
-// A lane that loses all its datagrams shows no counter gap, and the probes of the other lane pass.
+// A sequence space that loses all its datagrams shows no counter gap, and the probes of the other sequence space pass.
 func TestFlowOfUnsplitLargePacketsSurvivesASmallMTU(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 8, popCount: 5}, func(b *backbone) {

@@ -42,7 +42,7 @@ func TestHerdAndRestartLoseNothingOnASmallPath(t *testing.T) {
 	})
 }
 
-func TestOverloadCausesNoLossVerdict(t *testing.T) {
+func TestOverloadMarksNoPathAsLossy(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 4, popCount: 4, pathMbps: 80, portMbps: 400, host: lateHost}, func(b *backbone) {
 		b.startHerd()

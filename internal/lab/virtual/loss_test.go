@@ -8,7 +8,7 @@ import (
 )
 
 // An outage leaves a counter gap on every path, which is no reason to avoid any of them.
-func TestOutageLeavesNoLossVerdict(t *testing.T) {
+func TestOutageLeavesNoPathLossy(t *testing.T) {
 	t.Parallel()
 	for _, duration := range []time.Duration{600 * time.Millisecond, 3 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {

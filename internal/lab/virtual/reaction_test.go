@@ -20,7 +20,7 @@ const (
 
 // reaction is what flows did after a change of the underlay.
 type reaction struct {
-	// leaveTime is when a flow last took a lossy or narrow path that it could avoid, and settleTime
+	// leaveTime is when a flow last took a lossy or MTU-limited path that it could avoid, and settleTime
 	// when one last did that or exceeded the stretch limit.
 	leaveTime, settleTime time.Duration
 	// These count the path changes of the flow with the most, in all and after stableTime.

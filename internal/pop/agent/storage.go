@@ -99,7 +99,7 @@ func (s *storage) loadRoutes() (*route.Table, error) {
 	return route.Unmarshal(data)
 }
 
-// storeConfig writes update, which has led to config, and high-water mark at once, without waiting for syncInterval.
+// storeConfig writes update, which has led to config, and highWaterMark at once, without waiting for syncInterval.
 func (s *storage) storeConfig(config *revision.Config, update *controlv1.SignedConfig, highWaterMark *controlv1.HighWaterMark) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

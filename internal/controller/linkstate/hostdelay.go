@@ -7,24 +7,24 @@ import (
 
 const (
 	// A pair's least round trip is that of the last one to two windows, of about a minute each.
-	windowFitCount   = 128
-	latenessHalfLife = time.Second
+	windowFitCount    = 128
+	hostDelayHalfLife = time.Second
 )
 
-// lateness is the delay that most paths of one PoP have in common, such as a queue in its hypervisor. It is
+// hostDelay is the delay that most paths of one PoP have in common, such as a queue in its hypervisor. It is
 // measured on round trips, so no error of a clock affects it (journal/late-hosts.md).
-type lateness struct {
+type hostDelay struct {
 	peakMicros float64
 	measuredAt time.Time
 }
 
 // update takes the median of the PoP's observations.
-func (l *lateness) update(observations []observation, now time.Time) {
+func (l *hostDelay) update(observations []observation, now time.Time) {
 	excesses := make([]uint32, len(observations))
 	for index, o := range observations {
 		excesses[index] = o.excessMicros
 	}
-	decay := math.Exp2(-now.Sub(l.measuredAt).Seconds() / latenessHalfLife.Seconds())
+	decay := math.Exp2(-now.Sub(l.measuredAt).Seconds() / hostDelayHalfLife.Seconds())
 	l.peakMicros = max(float64(computeWrappingMedian(excesses)), l.peakMicros*decay)
 	l.measuredAt = now
 }
