@@ -30,39 +30,6 @@ type assignmentKey struct {
 	withRoutes    bool
 }
 
-func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer) wire.AccessStatus {
-	status := wire.AccessStatus{MemberStatus: w.node.getMemberStatus(false), Edges: attached.edges.buildView(recipient)}
-	site := w.config.policy.Site(attached.id)
-	if site == nil {
-		return status
-	}
-	var digest maphash.Hash
-	digest.SetSeed(digestSeed)
-	for _, id := range site.PoPs {
-		if entry := w.config.findPoP(id); entry != nil {
-			maphash.WriteComparable(&digest, entry.digest)
-		}
-	}
-	for _, prefixes := range [...][]netip.Prefix{site.Prefixes, site.BackupPrefixes} {
-		for _, prefix := range prefixes {
-			maphash.WriteComparable(&digest, prefix)
-		}
-	}
-	status.SiteDigest, status.RoutesDigest = digest.Sum64(), w.config.policy.PrefixDigest(site.Tenant)
-	return status
-}
-
-func (w *worker) sendAccessStatus(site *attachedSite) {
-	for peer := range site.allPeers {
-		w.sendPeerStatus(site, peer)
-	}
-}
-
-func (w *worker) sendPeerStatus(site *attachedSite, recipient *mesh.Peer) {
-	w.scratch = w.buildAccessStatus(site, recipient).Append(w.scratch[:0])
-	w.SendControl(recipient, wire.RecordStatus, w.scratch)
-}
-
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
 	request, _, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
 	site := w.config.policy.Site(attached.id)

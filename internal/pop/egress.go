@@ -139,3 +139,15 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 		site.ingresses[index].Store(0)
 	}
 }
+
+// sendSitePacket sends a valid IP packet to the site's edge or router.
+func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) drop.Reason {
+	if !w.applyTotalRate(site.rates.Load().download, packet.Data, treatment&wire.TreatmentExpedited != 0) {
+		return drop.RateLimit
+	}
+	if site.tunnel != nil {
+		return w.sendRouterPacket(site, packet.Data)
+	}
+	w.SendOnUplinks(site.getActiveEdge(), treatment, packet)
+	return drop.None
+}

@@ -8,9 +8,6 @@ import (
 	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
-	"vasterline.dev/vasterline/internal/capacity"
-	"vasterline.dev/vasterline/internal/health"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -54,25 +51,6 @@ func (m *rateMeter) measure(now time.Duration, count uint64) uint64 {
 		*m = rateMeter{now, count, uint64(math.Ceil(float64(count-m.count) / elapsed.Seconds()))}
 	}
 	return m.perSecond
-}
-
-// reportedDelay is a raw delay to the run of a peer that has bootID, and the loss of the same path.
-type reportedDelay struct {
-	bootID   uint32
-	rawDelay wire.Timestamp
-	loss     link.LossEpisode
-}
-
-type pathStates [wire.MaxProviders]controlv1.PathState
-
-func convertPathState(quality health.State) controlv1.PathState {
-	switch {
-	case quality <= health.Suspect:
-		return controlv1.PathState_PATH_STATE_DOWN
-	case quality <= health.Recovering:
-		return controlv1.PathState_PATH_STATE_DEGRADED
-	}
-	return controlv1.PathState_PATH_STATE_UP
 }
 
 // ReportChanges signals that the state of a path has changed, so that a report is due at once.
@@ -139,105 +117,12 @@ func (r *reporter) measurePacketRate(now time.Duration, packetCount uint64) uint
 	return 0
 }
 
-func (n *Node) listConnectedSites() []uint32 {
-	var ids []uint32
-	for site := range n.sites.all {
-		if site.isConnected() {
-			ids = append(ids, uint32(site.id))
-		}
-	}
-	return ids
-}
-
 func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 	for _, worker := range n.workers {
 		packets += worker.counters[counted].packets.Load()
 		bytes += worker.counters[counted].bytes.Load()
 	}
 	return packets, bytes
-}
-
-// reportLoads adds up the links to all members of the neighbor.
-func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, report *controlv1.Report, ports *[wire.MaxProviders]controlv1.PortReport) {
-	var loads [wire.MaxProviders]struct {
-		sentBps, capacityBps uint64
-		delayExcess, jitter  time.Duration
-		lossRate             float64
-	}
-	for remote := range n.allLinks {
-		measurements, _ := remote.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
-		for _, path := range measurements {
-			rates, load := &remote.pathRates[path.Provider], &loads[path.Provider]
-			sentBps := 8 * rates.sent.measure(now, path.SentBytes)
-			ports[path.Provider].SentBps += sentBps
-			ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
-			if convertPathState(path.Quality) != controlv1.PathState_PATH_STATE_DOWN {
-				load.sentBps, load.delayExcess = load.sentBps+sentBps, max(load.delayExcess, path.DelayExcess)
-				load.jitter, load.lossRate = max(load.jitter, path.Jitter), max(load.lossRate, path.LossRate)
-				load.capacityBps = max(load.capacityBps, capacities.GetPathCapacity(remote.capacity, path.Provider))
-			}
-		}
-	}
-	for provider, load := range loads {
-		if load.sentBps >= minReportedLoadBps || load.capacityBps > 0 {
-			report.PathLoads = append(report.PathLoads, &controlv1.PathLoad{
-				Peer: uint32(n.id), Provider: uint32(provider), SentBps: load.sentBps, MeasuredCapacityBps: load.capacityBps,
-				DelayExcessUs: uint32(load.delayExcess.Microseconds()), JitterUs: uint32(load.jitter.Microseconds()), LossPpm: uint32(1e6 * load.lossRate),
-			})
-		}
-	}
-}
-
-func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report) {
-	measurements, bootID := l.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
-	for _, path := range measurements {
-		state := convertPathState(path.Quality)
-		if state == controlv1.PathState_PATH_STATE_UP && path.IsSuspect {
-			state = controlv1.PathState_PATH_STATE_SUSPECT
-		}
-		last := &l.reportedDelays[path.Provider]
-		if state == controlv1.PathState_PATH_STATE_DOWN {
-			last.loss = link.LossEpisode{}
-			continue
-		}
-		// A lower delay would attract traffic, so it waits for the capacity that a burst is measuring.
-		if last.bootID == bootID && capacities.HasBurstAt(now-path.RoundTrip, l.capacity, path.Provider) {
-			path.RawDelay = last.rawDelay
-		} else {
-			last.bootID, last.rawDelay = bootID, path.RawDelay
-		}
-		l.pop.appendPath(report.Paths, bootID, state, path)
-		if last.loss.Update(now, path.OutboundCounts, path.Quality == health.Lossy); path.Quality == health.Lossy {
-			report.LossyPaths = append(report.LossyPaths, &controlv1.LossyPath{
-				Peer: uint32(l.pop.id), Provider: uint32(path.Provider), LossRatio: float32(last.loss.GetRatio()), IsPresumed: !last.loss.HasLoss(),
-			})
-		}
-	}
-}
-
-// reportInboundPaths lists the working paths from the neighbor, which cannot report them itself.
-func (n *neighbor) reportInboundPaths(columns *controlv1.PathColumns) {
-	measurements, bootID := n.getLink().peer.AppendMeasurements(nil)
-	for _, path := range measurements {
-		if path.IsHeard {
-			// Nothing measures its loss or datagram size, so it is a last resort.
-			inbound := link.Measurement{Provider: path.Provider, RawDelay: path.InboundRawDelay, RoundTrip: path.RoundTrip}
-			n.appendPath(columns, bootID, controlv1.PathState_PATH_STATE_DEGRADED, inbound)
-		}
-	}
-}
-
-func (n *neighbor) appendPath(columns *controlv1.PathColumns, bootID uint32, state controlv1.PathState, path link.Measurement) {
-	if count := len(columns.Peers); count == 0 || columns.Peers[count-1] != uint32(n.id) {
-		columns.Peers = append(columns.Peers, uint32(n.id))
-		columns.PeerBootIds = append(columns.PeerBootIds, bootID)
-		columns.ProviderMasks = append(columns.ProviderMasks, 0)
-	}
-	columns.ProviderMasks[len(columns.Peers)-1] |= 1 << path.Provider
-	columns.States = append(columns.States, state)
-	columns.RawDelaysUs = append(columns.RawDelaysUs, uint32(path.RawDelay))
-	columns.RoundTripsUs = append(columns.RoundTripsUs, uint32(path.RoundTrip.Microseconds()))
-	columns.LossPermille = append(columns.LossPermille, uint32(1000*path.LossRate))
 }
 
 func (n *neighbor) reportDemands(report *controlv1.Report) {

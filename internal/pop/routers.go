@@ -102,18 +102,6 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 	return w.forwardPacket(source, &packet, getTreatment(packet.class.Service, packet.class.Copies))
 }
 
-// sendSitePacket sends a valid IP packet to the site's edge or router.
-func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) drop.Reason {
-	if !w.applyTotalRate(site.rates.Load().download, packet.Data, treatment&wire.TreatmentExpedited != 0) {
-		return drop.RateLimit
-	}
-	if site.tunnel != nil {
-		return w.sendRouterPacket(site, packet.Data)
-	}
-	w.SendOnUplinks(site.getActiveEdge(), treatment, packet)
-	return drop.None
-}
-
 // sendRouterPacket treats a packet over the tunnel's MTU as an IP router does.
 func (w *worker) sendRouterPacket(site *attachedSite, packet []byte) drop.Reason {
 	if len(packet) <= wireguard.MTU {

@@ -90,38 +90,6 @@ func (n *Node) announceRouters(now time.Duration) {
 	}
 }
 
-func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.Reason {
-	if part, data, ok := wire.ParseMessage[wire.LoadsPart](encoded); ok {
-		return w.handleLoadsPart(sender, part, data)
-	}
-	if sender.pop != &w.node.siblings {
-		return drop.WrongRole
-	}
-	if message, packet, ok := wire.ParseMessage[wire.RouterPacket](encoded); ok {
-		tunnel := w.node.sites.find(message.Site).findOwnTunnel()
-		if tunnel == nil || len(packet) > wireguard.MTU {
-			return drop.SiteUnreachable
-		}
-		w.counters[stageEgress].add(len(packet))
-		return tunnel.SendPacket(packet)
-	}
-	_, list, ok := wire.ParseMessage[wire.RouterList](encoded)
-	if !ok {
-		return w.handleConfigMessage(sender, wire.SegmentList{}, encoded)
-	}
-	if len(list)%4 != 0 {
-		return drop.Malformed
-	}
-	// A worker must not wait for a large configuration update. The list is repeated.
-	if w.node.configMutex.TryLock() {
-		defer w.node.configMutex.Unlock()
-		for id := range slices.Chunk(list, 4) {
-			w.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
-		}
-	}
-	return drop.None
-}
-
 // attachSiblingRouter replaces only a way to the site that has stopped working.
 func (w *worker) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
 	site, attached := w.node.snapshot.Load().policy.Site(id), w.node.sites.find(id)

@@ -129,3 +129,13 @@ func (r *siteReporter) measureUplink(now time.Duration, peer *mesh.Peer) *contro
 func (n *Node) CollectSiteMetrics(metrics chan<- prometheus.Metric) {
 	n.usage.CollectMetrics(n.snapshot.Load().policy, metrics)
 }
+
+func (n *Node) listConnectedSites() []uint32 {
+	var ids []uint32
+	for site := range n.sites.all {
+		if site.isConnected() {
+			ids = append(ids, uint32(site.id))
+		}
+	}
+	return ids
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/policy"
@@ -124,5 +125,14 @@ func (n *Node) detachSite(attached *attachedSite) {
 	}
 	for peer := range attached.allPeers {
 		n.mesh.RemovePeer(peer)
+	}
+}
+
+// activityResolution is how stale attachedSite.lastPacketAt may be, so that workers seldom write it.
+const activityResolution = 250 * time.Millisecond
+
+func (s *attachedSite) recordPacket(now time.Duration) {
+	if now-time.Duration(s.lastPacketAt.Load()) > activityResolution {
+		s.lastPacketAt.Store(int64(now))
 	}
 }

@@ -65,30 +65,6 @@ func (c *peerCatchUp) recordStatus(now time.Duration, isCatchingUp bool) {
 
 func (c *peerCatchUp) isActive(now time.Duration) bool { return int64(now) < c.endsAt.Load() }
 
-func (n *Node) appendBackboneStatus(buffer []byte, recipient *memberLink) []byte {
-	status := wire.BackboneStatus{
-		MemberStatus: n.getMemberStatus(recipient.pop == &n.siblings), IsCatchingUp: n.isCatchingUp(n.mesh.Now()), Reachable: n.backbone.Load().reachable,
-		ReachedMembers: recipient.pop.members.GetView().Working,
-	}
-	if n.exchange != nil {
-		status.Config = n.exchange.GetStatus()
-	}
-	return status.Append(buffer)
-}
-
-func (w *worker) handleBackboneStatus(sender *memberLink, value []byte) drop.Reason {
-	status, ok := wire.ParseBackboneStatus(value)
-	if !ok {
-		return drop.Malformed
-	}
-	if w.node.exchange != nil {
-		w.node.exchange.HandleStatus(w.Now(), sender.peer, status.Config)
-	}
-	sender.catchUp.recordStatus(w.Now(), status.IsCatchingUp)
-	w.handleMemberStatus(sender, &status)
-	return drop.None
-}
-
 // handleConfigMessage takes the way back to sender, unless that is a member of this PoP.
 func (w *worker) handleConfigMessage(sender *memberLink, reverse wire.SegmentList, encoded []byte) drop.Reason {
 	exchange := w.node.exchange

@@ -13,15 +13,6 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// activityResolution is how stale attachedSite.lastPacketAt may be, so that workers seldom write it.
-const activityResolution = 250 * time.Millisecond
-
-func (s *attachedSite) recordPacket(now time.Duration) {
-	if now-time.Duration(s.lastPacketAt.Load()) > activityResolution {
-		s.lastPacketAt.Store(int64(now))
-	}
-}
-
 // trace is the state of one Node.TraceFlow.
 type trace struct {
 	*vasterlinev1.TraceResponse

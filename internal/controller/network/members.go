@@ -39,20 +39,6 @@ func buildMemberStatus(snapshot *planner.Snapshot, pop wire.PoPID, member *vaste
 	return status
 }
 
-// showsDrain reports whether report is late enough to show what its sender carries with the drain in effect.
-func showsDrain(snapshot *planner.Snapshot, report planner.ReceivedReport) bool {
-	return !snapshot.DrainInstalledAt.IsZero() && report.ReceivedAt.Sub(snapshot.DrainInstalledAt) >= drainNoticeTime
-}
-
-// addStrandedSites makes a drain unsafe if stopping the port on provider, or all ports, would cut off a WireGuard site.
-func addStrandedSites(progress *vasterlinev1.DrainProgress, report planner.ReceivedReport, provider wire.ProviderID) {
-	for _, site := range report.GetStrandedSites() {
-		if report.IsFresh() && (provider == wire.AnyProvider || site.Provider == uint32(provider)) {
-			progress.StrandedSites, progress.SafeToStop = append(progress.StrandedSites, site.Name), false
-		}
-	}
-}
-
 // describeMissingCapacity returns "" if the other active members could take the load of the largest one.
 func describeMissingCapacity(members []*vasterlinev1.MemberStatus) string {
 	var totalRate, totalLimit float64

@@ -2,7 +2,6 @@ package network
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -11,9 +10,6 @@ import (
 	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
 )
-
-// drainNoticeTime lets an idle edge, which probes its PoP every second, learn of a drain and leave.
-const drainNoticeTime = 1500 * time.Millisecond
 
 func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
@@ -53,25 +49,6 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 		})
 	}
 	return response, err
-}
-
-func findFullestPath(snapshot *planner.Snapshot) (fullest *vasterlinev1.PathUtilization) {
-	topology, highestRatio := snapshot.Topology, 0.0
-	for from, pop := range topology.PoPs {
-		for _, load := range snapshot.Reports[pop.ID].GetPathLoads() {
-			to, found := topology.FindPoP(wire.PoPID(load.Peer))
-			if !found || pop.Headless || int(load.Provider) >= topology.ProviderCount {
-				continue
-			}
-			if capacityBps := topology.Path(from, to, int(load.Provider)).CapacityBps; capacityBps > 0 && float64(load.SentBps) > highestRatio*capacityBps {
-				highestRatio, fullest = float64(load.SentBps)/capacityBps, &vasterlinev1.PathUtilization{
-					From: snapshot.PoPs[from].Name, To: snapshot.PoPs[to].Name, Provider: snapshot.GetProviderName(int(load.Provider)),
-					Utilization: newUtilization(load.SentBps, capacityBps),
-				}
-			}
-		}
-	}
-	return fullest
 }
 
 func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStatus {
@@ -131,73 +108,4 @@ func buildPortStatus(snapshot *planner.Snapshot, index int, provider *vasterline
 		addStrandedSites(status.Drain, snapshot.Reports[pop.ID], wire.ProviderID(provider.Id))
 	}
 	return status
-}
-
-func newUtilization(rateBps uint64, capacityBps float64) *vasterlinev1.Utilization {
-	return &vasterlinev1.Utilization{RateMbps: float64(rateBps) / 1e6, CapacityMbps: capacityBps / 1e6}
-}
-
-func isKnownToBeDown(snapshot *planner.Snapshot, index int) bool {
-	return snapshot.GetPoPState(index) == vasterlinev1.PopStatus_DOWN
-}
-
-func buildDrainProgress(snapshot *planner.Snapshot, drainedIndex int, usesDrained func(wire.SegmentList) bool) *vasterlinev1.DrainProgress {
-	progress := &vasterlinev1.DrainProgress{PendingPopCount: snapshot.DrainPendingPoPCount}
-	// An entry for an unreachable egress keeps its old routes, which carry nothing.
-	isBlocking := func(list wire.SegmentList) bool {
-		return usesDrained(list) && buildRouteDetail(snapshot, list).GetState() != vasterlinev1.LinkState_LINK_STATE_DOWN
-	}
-	for index, pop := range snapshot.Topology.PoPs {
-		table := snapshot.Tables[pop.ID]
-		if table == nil || isKnownToBeDown(snapshot, index) {
-			continue
-		}
-		for _, entry := range table.Entries {
-			for _, planned := range entry.Routes {
-				if isBlocking(planned.Segments) || isBlocking(planned.SecondCopy) {
-					progress.RouteCount++
-				}
-			}
-		}
-	}
-	// Only a later report shows what the PoP carries now that the drain is in effect.
-	drained := snapshot.Topology.PoPs[drainedIndex]
-	hasLaterReport := !drained.Headless && showsDrain(snapshot, snapshot.Reports[drained.ID])
-	progress.SafeToStop = progress.RouteCount == 0 && progress.PendingPopCount == 0 && (hasLaterReport || isKnownToBeDown(snapshot, drainedIndex))
-	return progress
-}
-
-func buildPathMatrices(snapshot *planner.Snapshot, request *vasterlinev1.ListPathsRequest) (*vasterlinev1.ListPathsResponse, error) {
-	providers, err := selectByName(snapshot.Providers, "provider", request.Provider)
-	if err != nil {
-		return nil, err
-	}
-	response := &vasterlinev1.ListPathsResponse{}
-	for _, pop := range snapshot.PoPs {
-		response.Pops = append(response.Pops, pop.Name)
-	}
-	for _, provider := range providers {
-		response.Matrices = append(response.Matrices, buildPathMatrix(snapshot, provider))
-	}
-	return response, nil
-}
-
-func buildPathMatrix(snapshot *planner.Snapshot, provider *vasterlinev1.Provider) *vasterlinev1.PathMatrix {
-	topology := snapshot.Topology
-	matrix := &vasterlinev1.PathMatrix{Provider: provider.Name, Utilizations: map[uint32]*vasterlinev1.Utilization{}}
-	states := getLinkStates(snapshot)
-	for from, pop := range topology.PoPs {
-		for to := range topology.PoPs {
-			path := topology.Path(from, to, int(provider.Id))
-			matrix.States = append(matrix.States, uint32(states[path.State]))
-			matrix.DelaysUs = append(matrix.DelaysUs, uint32(path.DelayMicros))
-		}
-		for _, load := range snapshot.Reports[pop.ID].GetPathLoads() {
-			if to, found := topology.FindPoP(wire.PoPID(load.Peer)); found && load.Provider == provider.Id && !pop.Headless {
-				capacityBps := topology.Path(from, to, int(provider.Id)).CapacityBps
-				matrix.Utilizations[uint32(from*len(topology.PoPs)+to)] = newUtilization(load.SentBps, capacityBps)
-			}
-		}
-	}
-	return matrix
 }

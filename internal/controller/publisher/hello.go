@@ -8,7 +8,6 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/feature"
 )
 
@@ -31,11 +30,6 @@ func (s *session) handleHello(hello *controlv1.Hello) error {
 	// The copy omits the fields of a newer PoP, which replicas could not apply.
 	s.software.Store(&vasterlinev1.Software{Version: reported.Version, Features: reported.Features})
 	return nil
-}
-
-func convertHighWaterMark(highWaterMark *controlv1.HighWaterMark) store.HighWaterMark {
-	version := highWaterMark.ConfigVersion
-	return store.HighWaterMark{Generation: uint8(version.GetGeneration()), Term: highWaterMark.Term, Revision: version.GetRevision()}
 }
 
 // ListSoftware returns the software of the connected PoPs, by node ID.

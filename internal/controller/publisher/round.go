@@ -2,9 +2,6 @@ package publisher
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"fmt"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -67,16 +64,4 @@ func extractTopology(update *vasterlinev1.ConfigUpdate) *vasterlinev1.ConfigUpda
 		}
 	}
 	return topology
-}
-
-type highWaterMarkKey [sha256.Size]byte
-
-func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []byte {
-	mac := hmac.New(sha256.New, k[:])
-	fmt.Fprintln(mac, highWaterMark.GetConfigVersion().GetGeneration(), highWaterMark.GetConfigVersion().GetRevision(), highWaterMark.GetTerm())
-	return mac.Sum(nil)
-}
-
-func (k highWaterMarkKey) isAuthentic(highWaterMark *controlv1.HighWaterMark) bool {
-	return hmac.Equal(highWaterMark.GetMac(), k.computeMAC(highWaterMark))
 }

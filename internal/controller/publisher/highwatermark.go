@@ -1,0 +1,27 @@
+package publisher
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/controller/store"
+)
+
+type highWaterMarkKey [sha256.Size]byte
+
+func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []byte {
+	mac := hmac.New(sha256.New, k[:])
+	fmt.Fprintln(mac, highWaterMark.GetConfigVersion().GetGeneration(), highWaterMark.GetConfigVersion().GetRevision(), highWaterMark.GetTerm())
+	return mac.Sum(nil)
+}
+
+func (k highWaterMarkKey) isAuthentic(highWaterMark *controlv1.HighWaterMark) bool {
+	return hmac.Equal(highWaterMark.GetMac(), k.computeMAC(highWaterMark))
+}
+
+func convertHighWaterMark(highWaterMark *controlv1.HighWaterMark) store.HighWaterMark {
+	version := highWaterMark.ConfigVersion
+	return store.HighWaterMark{Generation: uint8(version.GetGeneration()), Term: highWaterMark.Term, Revision: version.GetRevision()}
+}
