@@ -36,7 +36,8 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 	if !ok || site == nil {
 		return drop.Malformed
 	}
-	document, key := attached.assignment.Load(), assignmentKey{request.Base, wire.ConfigVersion{Generation: uint8(w.config.generation), Revision: w.config.revision}, request.WithRoutes}
+	version := wire.ConfigVersion{Generation: uint8(w.config.generation), Revision: w.config.revision}
+	document, key := attached.assignment.Load(), assignmentKey{request.Base, version, request.WithRoutes}
 	if document == nil || document.ID != request.Document && document.assignmentKey != key {
 		update, status := w.config.buildAssignmentUpdate(site, request), w.buildAccessStatus(attached, peer)
 		update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
@@ -45,7 +46,7 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 		attached.assignment.Store(document)
 	}
 	for header, data := range document.SelectChunks(request.ChunkRequest) {
-		w.sendSiteMessage(peer, wire.AssignmentChunk{ChunkHeader: header}, data)
+		w.sendDirectMessage(peer, wire.AssignmentChunk{ChunkHeader: header}, data)
 	}
 	return drop.None
 }

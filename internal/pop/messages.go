@@ -1,13 +1,9 @@
 package pop
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
-	"vasterline.dev/vasterline/internal/pop/wireguard"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -147,13 +143,14 @@ func (w *worker) sealMessage(stamp *wire.Stamp, message wire.Message, data ...by
 	}
 }
 
-// sendSiteMessage sends message, followed by data, to an edge.
-func (w *worker) sendSiteMessage(peer *mesh.Peer, message wire.Message, data []byte) {
+// sendDirectMessage sends message, followed by data, to an edge or a member without a route header.
+func (w *worker) sendDirectMessage(peer *mesh.Peer, message wire.Message, data []byte) {
 	w.scratch = append(wire.AppendMessage(w.scratch[:0], message), data...)
 	w.SendControl(peer, wire.RecordMessage, w.scratch)
 }
 
-func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.Reason {
+// handleMemberMessage processes a message that has come directly from sender. Another PoP only relays loads.
+func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Reason {
 	if part, data, ok := wire.ParseMessage[wire.LoadsPart](encoded); ok {
 		return w.handleLoadsPart(sender, part, data)
 	}
@@ -161,26 +158,10 @@ func (w *worker) handleSiblingMessage(sender *memberLink, encoded []byte) drop.R
 		return drop.WrongRole
 	}
 	if message, packet, ok := wire.ParseMessage[wire.RouterPacket](encoded); ok {
-		tunnel := w.node.sites.find(message.Site).findOwnTunnel()
-		if tunnel == nil || len(packet) > wireguard.MTU {
-			return drop.SiteUnreachable
-		}
-		w.counters[stageEgress].add(len(packet))
-		return tunnel.SendPacket(packet)
+		return w.deliverSiblingPacket(message.Site, packet)
 	}
-	_, list, ok := wire.ParseMessage[wire.RouterList](encoded)
-	if !ok {
-		return w.handleConfigMessage(sender, wire.SegmentList{}, encoded)
+	if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
+		return w.handleRouterList(sender, list)
 	}
-	if len(list)%4 != 0 {
-		return drop.Malformed
-	}
-	// A worker must not wait for a large configuration update. The list is repeated.
-	if w.node.configMutex.TryLock() {
-		defer w.node.configMutex.Unlock()
-		for id := range slices.Chunk(list, 4) {
-			w.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
-		}
-	}
-	return drop.None
+	return w.handleConfigMessage(sender, wire.SegmentList{}, encoded)
 }

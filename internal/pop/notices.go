@@ -60,7 +60,7 @@ func (n *neighbor) getGrade() failover.Grade {
 
 // getGrade grades the access link. s may be nil.
 func (s *attachedSite) getGrade() failover.Grade {
-	state := s.getQuality()
+	state := s.getState()
 	if state <= health.Suspect {
 		return failover.NewGrade(health.ReportedDown)
 	}
@@ -81,7 +81,7 @@ func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket
 	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
 		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
-			w.sendSiteMessage(edge.GetBestPeer(), wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}, nil)
+			w.sendDirectMessage(edge.GetBestPeer(), wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}, nil)
 		}
 	}
 }

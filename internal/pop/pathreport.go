@@ -19,11 +19,11 @@ type reportedDelay struct {
 
 type pathStates [wire.MaxProviders]controlv1.PathState
 
-func convertPathState(quality health.State) controlv1.PathState {
+func convertPathState(state health.State) controlv1.PathState {
 	switch {
-	case quality <= health.Suspect:
+	case state <= health.Suspect:
 		return controlv1.PathState_PATH_STATE_DOWN
-	case quality <= health.Recovering:
+	case state <= health.Recovering:
 		return controlv1.PathState_PATH_STATE_DEGRADED
 	}
 	return controlv1.PathState_PATH_STATE_UP

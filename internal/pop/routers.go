@@ -130,7 +130,7 @@ func (n *Node) listStrandedSites(config *snapshot) (stranded []*controlv1.Strand
 	}
 	for attached := range n.sites.all {
 		tunnel, site := attached.findOwnTunnel(), config.policy.Site(attached.id)
-		if tunnel == nil || site == nil || tunnel.GetQuality() == health.Down {
+		if tunnel == nil || site == nil || tunnel.GetState() == health.Down {
 			continue
 		}
 		if provider, _ := config.findProvider(tunnel.GetLocalIndex()); isDrained || config.ports.Drained.Contains(provider) {

@@ -149,7 +149,7 @@ func (n *Node) sendLoads(config *snapshot, sequence uint8) {
 			w.submitTask(func() {
 				header := wire.LoadsPart{Sender: n.self.Index, Recipient: sibling.index, Sequence: sequence, Count: uint16(len(parts))}
 				for _, data := range parts {
-					w.sendSiteMessage(next.peer, header, data)
+					w.sendDirectMessage(next.peer, header, data)
 					header.Index++
 				}
 			})
@@ -182,7 +182,7 @@ func (w *worker) handleLoadsPart(sender *memberLink, part wire.LoadsPart, data [
 			return drop.UnknownPoP
 		}
 		part.Sender, part.IsReflected = sender.index, true
-		w.sendSiteMessage(recipient.peer, part, data)
+		w.sendDirectMessage(recipient.peer, part, data)
 	} else if sibling := w.node.siblings.findLink(part.Sender); sibling != nil {
 		sibling.loads.addPart(w.Now(), part, data)
 	}

@@ -27,7 +27,7 @@ const (
 // routerTunnel leads to a WireGuard router.
 type routerTunnel interface {
 	GetPublicKey() session.PublicKey
-	GetQuality() health.State
+	GetState() health.State
 	GetLocalIndex() int
 	SendPacket(packet []byte) drop.Reason
 	Close()
@@ -45,7 +45,7 @@ type siblingTunnel struct {
 
 func (t *siblingTunnel) GetPublicKey() session.PublicKey { return t.publicKey }
 
-func (t *siblingTunnel) GetQuality() health.State { return t.owner.peer.Selection().State() }
+func (t *siblingTunnel) GetState() health.State { return t.owner.peer.Selection().State() }
 
 func (*siblingTunnel) GetLocalIndex() int { return -1 }
 
@@ -78,14 +78,14 @@ func (n *Node) announceRouters(now time.Duration) {
 	for site := range n.sites.all {
 		if remote, ok := site.tunnel.(*siblingTunnel); ok && now-time.Duration(remote.listedAt.Load()) > routerListLifetime {
 			n.detachSite(site)
-		} else if site.findOwnTunnel() != nil && site.getQuality() > health.Suspect {
+		} else if site.findOwnTunnel() != nil && site.getState() > health.Suspect {
 			list = binary.BigEndian.AppendUint32(list, uint32(site.id))
 		}
 	}
 	w := n.workers[0]
 	for part := range slices.Chunk(list, routerListSize) {
 		for sibling := range n.siblings.allLinks {
-			w.submitTask(func() { w.sendSiteMessage(sibling.peer, wire.RouterList{}, part) })
+			w.submitTask(func() { w.sendDirectMessage(sibling.peer, wire.RouterList{}, part) })
 		}
 	}
 }
@@ -96,11 +96,35 @@ func (w *worker) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
 	if site == nil || site.PublicKeys[0] == [32]byte{} {
 		return
 	}
-	if attached.getQuality() <= health.Suspect {
+	if attached.getState() <= health.Suspect {
 		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKeys[0], owner: owner, worker: w.node.selectSiteWorker(id)}}
 		w.node.attachSite(attached, site)
 	}
 	if tunnel, ok := attached.tunnel.(*siblingTunnel); ok && tunnel.owner == owner {
 		tunnel.listedAt.Store(int64(w.Now()))
 	}
+}
+
+func (w *worker) handleRouterList(sender *memberLink, list []byte) drop.Reason {
+	if len(list)%4 != 0 {
+		return drop.Malformed
+	}
+	// A worker must not wait for a large configuration update. The list is repeated.
+	if w.node.configMutex.TryLock() {
+		defer w.node.configMutex.Unlock()
+		for id := range slices.Chunk(list, 4) {
+			w.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
+		}
+	}
+	return drop.None
+}
+
+// deliverSiblingPacket sends a packet that another member has checked to the router of site.
+func (w *worker) deliverSiblingPacket(site wire.SiteID, packet []byte) drop.Reason {
+	tunnel := w.node.sites.find(site).findOwnTunnel()
+	if tunnel == nil || len(packet) > wireguard.MTU {
+		return drop.SiteUnreachable
+	}
+	w.counters[stageEgress].add(len(packet))
+	return tunnel.SendPacket(packet)
 }

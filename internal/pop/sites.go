@@ -31,13 +31,13 @@ type attachedSite struct {
 	ingresses [2]atomic.Uint64
 }
 
-// getQuality returns the quality of the access link. s may be nil.
-func (s *attachedSite) getQuality() health.State {
+// getState returns the state of the access link. s may be nil.
+func (s *attachedSite) getState() health.State {
 	if s == nil {
 		return health.Down
 	}
 	if s.tunnel != nil {
-		return s.tunnel.GetQuality()
+		return s.tunnel.GetState()
 	}
 	selection := s.getPeer().Selection()
 	if selection.State() == health.Recovering && !selection.IsPeerRecovering() {

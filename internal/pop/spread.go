@@ -91,7 +91,7 @@ func (w *worker) handleConfigMessage(sender *memberLink, reverse wire.SegmentLis
 // a retry, it also uses fallback and the direct path.
 func (w *worker) sendConfigMessage(recipient *memberLink, fallback wire.SegmentList, isRetry bool, message wire.Message, data []byte) {
 	if recipient.pop == &w.node.siblings {
-		w.sendSiteMessage(recipient.peer, message, data)
+		w.sendDirectMessage(recipient.peer, message, data)
 		return
 	}
 	routes := w.listControlRoutes(fallback.Egress())

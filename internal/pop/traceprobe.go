@@ -138,12 +138,12 @@ func describeSelection(selection link.Selection, preferred wire.ProviderID, copy
 
 // describeAccessPath accepts a nil site.
 func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.TracedPath {
-	if site.getQuality() == health.Down {
+	if site.getState() == health.Down {
 		return wire.TracedPath{Provider: wire.AnyProvider}
 	}
 	if site.tunnel != nil {
 		provider, _ := w.config.findProvider(site.tunnel.GetLocalIndex())
-		return wire.TracedPath{Provider: provider, Quality: uint8(site.getQuality())}
+		return wire.TracedPath{Provider: provider, Quality: uint8(site.getState())}
 	}
 	path := describeSelection(site.getPeer().Selection(), wire.AnyProvider, copyNumber)
 	if path.LossPermille = uint16(1000 * site.getPeer().GetLineLossRate()); site.getPeer().Selection().GetRepairCopyCount() > 0 {

@@ -85,7 +85,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 		case wire.RecordRouted:
 			return w.handleRouted(sender.pop, value)
 		case wire.RecordMessage:
-			return w.handleSiblingMessage(sender, value)
+			return w.handleMemberMessage(sender, value)
 		case wire.RecordLoadTest:
 			w.loadRecords.PaddingBytes += len(value)
 			return drop.None
@@ -115,7 +115,7 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 		site.rankUplinks()
 		w.announceRoles(site)
 		w.node.tracker.AdvanceGeneration()
-		if site.getQuality() == health.Down {
+		if site.getState() == health.Down {
 			w.announceSiteFailure(site)
 		}
 	}

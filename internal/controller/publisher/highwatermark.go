@@ -9,6 +9,7 @@ import (
 	"vasterline.dev/vasterline/internal/controller/store"
 )
 
+// highWaterMarkKey authenticates the high-water marks that PoPs return, so that no PoP can fence the cluster with its own.
 type highWaterMarkKey [sha256.Size]byte
 
 func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []byte {

@@ -87,8 +87,8 @@ func (t *Tunnel) SendPacket(packet []byte) drop.Reason {
 	return enqueueValue(t.packets, bytes.Clone(packet), drop.SendFailed)
 }
 
-// GetQuality grades the tunnel by the age of the router's last authentic datagram.
-func (t *Tunnel) GetQuality() health.State { return health.State(t.quality.Load()) }
+// GetState grades the tunnel by the age of the router's last authentic datagram.
+func (t *Tunnel) GetState() health.State { return health.State(t.quality.Load()) }
 
 // GetLocalIndex returns the index of the port that the router uses.
 func (t *Tunnel) GetLocalIndex() int { return int(t.localIndex.Load()) }

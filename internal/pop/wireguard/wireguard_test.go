@@ -65,13 +65,13 @@ func TestTunnelInitiatesAndResponds(t *testing.T) {
 	remote := netip.MustParseAddrPort("192.0.2.1:1")
 	initiator.tunnel.device.LookupPeer(device.NoisePublicKey(initiator.tunnel.PublicKey)).
 		SetEndpointFromPacket(&endpoint{StdNetEndpoint: conn.StdNetEndpoint{AddrPort: remote}})
-	assert.Equal(t, health.Down, responder.tunnel.GetQuality())
+	assert.Equal(t, health.Down, responder.tunnel.GetState())
 
 	packet := ippacket.AppendUDP(nil, &ippacket.Flow{Source: remote.Addr(), Destination: remote.Addr()}, []byte("payload"))
 	for _, sender := range []*testHost{initiator, responder} {
 		require.Equal(t, drop.None, sender.tunnel.SendPacket(packet))
 		assert.Equal(t, packet, <-sender.other.received)
-		assert.Equal(t, health.Healthy, sender.other.tunnel.GetQuality())
+		assert.Equal(t, health.Healthy, sender.other.tunnel.GetState())
 	}
 
 	responder.tunnel.Close()
