@@ -52,7 +52,7 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 // checkEdgeReplacement keeps a join that was meant to add an edge from evicting the one that runs.
 func (t *transaction) checkEdgeReplacement(key nodeKey) *Error {
 	kind, name := key.getKindAndName()
-	if kind != vasterlinev1.KindSite || t.next.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || t.actor.ReplacesEdge || t.base.getRulesVersion() < 2 {
+	if kind != vasterlinev1.KindSite || t.next.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || t.actor.ReplacesEdge || t.base.getRulesVersion() < secondReleaseRules {
 		return nil
 	}
 	return newError(connect.CodeAlreadyExists,

@@ -192,7 +192,7 @@ func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	if err != nil {
 		return err
 	}
-	if err = t.finalizeState(); err != nil || t.base.getRulesVersion() < 2 {
+	if err = t.finalizeState(); err != nil || t.base.getRulesVersion() < secondReleaseRules {
 		return err
 	}
 	return t.limitStateSize()

@@ -18,7 +18,7 @@ type nodeKey struct {
 func (s *State) parseNodeKey(kind, name string) nodeKey {
 	objectName, index, hasIndex := vasterlinev1.ParseNodeName(name)
 	object := s.FindObject(kind, objectName)
-	hasNodes := len(object.GetPop().GetMembers()) > 0 || object.GetSite() != nil && s.getRulesVersion() >= 2
+	hasNodes := len(object.GetPop().GetMembers()) > 0 || object.GetSite() != nil && s.getRulesVersion() >= secondReleaseRules
 	if hasIndex && hasNodes && object.FindIdentityField(index) != nil {
 		return nodeKey{newObjectKey(kind, objectName), index, true}
 	}

@@ -12,6 +12,10 @@ import (
 	"vasterline.dev/vasterline/internal/feature"
 )
 
+// secondReleaseRules is the rules version of 0.2.0. It adds second edges, explicit replacement of an edge, the limits
+// on the size of the state, and the removal of expired tokens.
+const secondReleaseRules = 2
+
 // Inventory returns the recorded software of the nodes. It is nil until every replica has left version 0.1.0.
 func (s *State) Inventory() *statev1.Inventory { return s.inventory }
 

@@ -79,7 +79,7 @@ func (t *transaction) createTokens(request *vasterlinev1.CreateTokensRequest) *E
 			return err.withObject(vasterlinev1.KindToken, token.Name)
 		}
 	}
-	if t.next.tokens.Len() > maxTokens && t.base.getRulesVersion() >= 2 {
+	if t.next.tokens.Len() > maxTokens && t.base.getRulesVersion() >= secondReleaseRules {
 		t.pruneExpiredTokens()
 	}
 	if t.next.tokens.Len() > maxTokens {
