@@ -98,7 +98,11 @@ func formatNetworkStatus(status *vasterlinev1.GetNetworkStatusResponse) string {
 		var ports []string
 		utilization := 0.0
 		for _, port := range pop.Ports {
-			ports = append(ports, port.Provider+map[bool]string{false: "(down)"}[port.Up || pop.State == vasterlinev1.PopStatus_UNKNOWN]+formatDrainSuffix(port.Drain))
+			text := port.Provider
+			if !port.Up && pop.State != vasterlinev1.PopStatus_UNKNOWN {
+				text += "(down)"
+			}
+			ports = append(ports, text+formatDrainSuffix(port.Drain))
 			for _, direction := range []*vasterlinev1.Utilization{port.Outbound, port.Inbound} {
 				if direction.GetCapacityMbps() > 0 {
 					utilization = max(utilization, direction.RateMbps/direction.CapacityMbps)
