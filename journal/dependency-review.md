@@ -5,7 +5,8 @@
 Tests exercise a library only in the ways that their author expected. So each assumption was compared with the source or
 documentation that it depends on: `go.etcd.io/raft` 3.7.0, renameio 2.0.2, quic-go 0.67.0, Go 1.26's `crypto/tls` and
 `crypto/cipher`, flynn/noise 1.1.0, revision 34 of the Noise specification, Linux 6.12 and its manual pages. Other kernel
-versions were not read. The UDP, TUN and session code was read as of `c554e0b`.
+versions were not read. The UDP, TUN and session code was read as of `c554e0b`. A second pass, as of `5b82d09`,
+covered the new uses of vishvananda/netlink 1.3.1 and of wireguard-go's cookies and rate limiter.
 
 ## Mismatches
 
@@ -20,6 +21,7 @@ versions were not read. The UDP, TUN and session code was read as of `c554e0b`.
 | `EIO` from a GSO send means that the device lacks checksum offload | `udp_send_skb` returns it for an IPsec route | One such peer turns GSO off for the socket. No packet is lost. | Fixed: only that train falls back |
 | `ipi_addr` is the local address | ip(7): it is the header's destination, and `ipi_spec_dst` is local | After a broadcast datagram, replies to its sender fail until its next unicast one | Fixed |
 | The kernel keeps a flow on one TUN queue | `tun_flow_update` moves it to the queue where its reverse direction was last written, without draining the old one | With `tun.queues` above 1, a flow can be reordered at such a move, and every two-way flow ends up on the first queue. The default is 1. | Reproduced and fixed ([tun-offloads.md](tun-offloads.md#a-reply-moved-its-flow-to-another-queue)) |
+| A closed `ratelimiter.Ratelimiter` still answers | `Allow` sends on the channel that `Close` closes, whenever its table gains a first entry | An initiation with a cookie could crash a stopping PoP before it had stored its state | Reproduced and fixed: the limiter is closed after the workers have ended |
 
 ## Confirmed
 
@@ -55,6 +57,12 @@ versions were not read. The UDP, TUN and session code was read as of `c554e0b`.
 | | An ICMP error does not fail a read on an unconnected socket | `net/ipv4/udp.c`, `RECVERR` |
 | | A socket may get `SO_REUSEPORT` after its bind, and the steering program sees the UDP payload | `reuseport_add_sock`, `run_bpf_filter` |
 | | IPv4 control messages work on an IPv6 socket with a mapped destination | `udpv6_sendmsg` |
+| netlink | Filtering by table 0 lists every table, and omits cloned routes | `RouteListFilteredIter` |
+| | A default route has a destination, whose IPv4 address has 16 bytes | `deserializeRoute` |
+| | An interrupted dump returns its partial result with `ErrDumpInterrupted` | `AddrList`, `RuleListFiltered` |
+| | A point-to-point address, as of PPPoE, is listed as the local one | `parseAddr` |
+| | `Close` ends a `Receive`, and an overflow is a plain `ENOBUFS` | `nl.Subscribe`, `NetlinkSocket.Receive` |
+| WireGuard | Workers may share a `CookieChecker`, and any encoding of the source address serves | `CheckMAC2`, `CreateReply` |
 | TUN | A merged UDP frame needs `NEEDS_CSUM` and at most 128 segments | `virtio_net_hdr_to_skb` |
 | | An unknown offload fails the whole call and keeps the previous set; USO needs both IP versions | `set_offload` |
 | | `IFF_TUN_EXCL` refuses an existing name | `drivers/net/tun.c` |

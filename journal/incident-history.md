@@ -35,6 +35,8 @@ Wrong guesses, all found on running labs:
 | A later root cause explains any earlier fault | A path that was lossy 2 s before its PoP was killed vanished from the history | Only a path that is down anticipates a dead PoP |
 | All that the first observation finds is a fault | Each new cluster began with an incident of 24 of 24 sites | PoPs that joined in this term get time to start. At 120 PoPs, the start still leaves two incidents of 1–2 s without sites. |
 | An edge probes each path to its standby PoP every 5 s, so 4.75 s is three missed probes | It probes one path every 5 s. Every standby session flapped, which showed only at 9,000 sites, as 18 false "uplink is down" after an election. | 6 s, with a test that counts sessions for 22 s |
+| An unused metered uplink is probed every 20 s, so 42 s is two missed probes | The interval later became 45 s, and each such uplink was then regularly reported as down | 92 s. Both timeouts now derive from the edge's constants in `wire`. |
+| An incident needs a record only when it changes | That of a fault which lasts over 8 days expired while it was open | An open incident is also written once a day |
 | Decoding the impacts of one tenant is cheap | 656 ms for a tenant with half the sites in a full log | Times are stored beside the IDs: 5 ms |
 
 Three missed standby probes would be 16 s, and would hide a 12 s outage. With 6 s, one lost probe hides a standby session for 4 s, which is no fault.
