@@ -59,6 +59,9 @@ func (h *Health) CancelFailure() { h.failedAt = 0 }
 // ForgetFlaps makes the next failure a first one, because it has another cause than the earlier ones.
 func (h *Health) ForgetFlaps() { h.lastFlapAt = 0 }
 
+// LimitHoldDown ends the hold-down in progress by deadline.
+func (h *Health) LimitHoldDown(deadline time.Duration) { h.releaseAt = min(h.releaseAt, deadline) }
+
 // RecordRecovery ends any fault, because something sent at sentAt arrived. firstHoldDown applies
 // unless the failure is a repeated one. It reports whether there was a failure other than a false alarm.
 func (h *Health) RecordRecovery(now, sentAt, firstHoldDown time.Duration) bool {

@@ -134,8 +134,11 @@ func New(monitor *Monitor, phase time.Duration) *Link {
 	return &Link{monitor: monitor, pool: &monitor.pool, phase: phase}
 }
 
-// ForgetPeerFailures makes the next failure of all paths a first one.
-func (l *Link) ForgetPeerFailures() { l.peerHealth.ForgetFlaps() }
+// ForgetPeerFailures treats the last failure of all paths and the next as first ones. Poll must follow.
+func (l *Link) ForgetPeerFailures(now time.Duration) {
+	l.peerHealth.ForgetFlaps()
+	l.peerHealth.LimitHoldDown(now + health.HoldDown)
+}
 
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) {

@@ -58,10 +58,14 @@ func (g *Group) ForgetMember(index wire.MemberIndex) {
 
 // GradeLink returns the state for SetState. Another member is as good as the chosen one, so traffic leaves at the first doubt.
 func GradeLink(selection link.Selection) health.State {
-	if selection.IsUnresponsive() {
+	switch {
+	case selection.IsUnresponsive() || selection.State() <= health.Suspect:
 		return min(selection.State(), health.Suspect)
+	case selection.IsPeerRecovering():
+		return health.Recovering
 	}
-	return selection.State()
+	// Members share their paths, and an idle link has seen neither their loss nor their hold-downs.
+	return health.Healthy
 }
 
 // SetState records the state of the link to a member, and returns the members whose links must be checked now.
@@ -114,7 +118,7 @@ func (g *Group) update(change func()) {
 }
 
 func (g *Group) buildView() (view View) {
-	var ready, weighted wire.MemberSet
+	var ready, weighted, heldDown wire.MemberSet
 	for index := range g.joined.All {
 		status := &g.statuses[index]
 		if status.Weight > 0 {
@@ -130,10 +134,13 @@ func (g *Group) buildView() (view View) {
 		if g.states[index] > health.Suspect {
 			view.Working.Add(index)
 		}
+		if g.states[index] == health.Recovering {
+			heldDown.Add(index)
+		}
 	}
 	view.Joined = g.joined
-	// Loss and hold-downs are not criteria: members share their paths, and an idle link has seen neither.
-	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained)
+
+	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained, ^heldDown)
 	view.Claiming &= view.Working
 	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()

@@ -39,6 +39,8 @@ type Self struct {
 	// These are when the member was last not ready, and last had as many working ports as any other.
 	unreadyAt, unimpairedAt time.Duration
 	balancedAt              time.Duration
+	// hasStartedWithPoP waives the standby. Otherwise the first member to end its own would get all traffic.
+	hasStartedWithPoP bool
 	// totalRate is that of all eligible members at the last update.
 	totalRate float64
 	// logWeightFactor is the correction of the weight for load.
@@ -49,7 +51,9 @@ type Self struct {
 
 // Conditions are the inputs of Self.Update.
 type Conditions struct {
-	IsReady          bool
+	IsReady bool
+	// IsIsolated means that the member reaches under half of the other PoPs.
+	IsIsolated       bool
 	WorkingPortCount uint8
 	PacketsPerSecond uint32
 	// RateLimits holds the packet rate limit of each member, or 0.
@@ -59,25 +63,29 @@ type Conditions struct {
 // Update returns the status to announce.
 func (s *Self) Update(now time.Duration, conditions *Conditions) wire.MemberStatus {
 	s.Siblings.SetState(s.Index, health.Healthy)
-	view, maxPortCount := s.Siblings.GetView(), uint8(0)
+	view, maxPortCount, isSiblingReady := s.Siblings.GetView(), uint8(0), false
 	for index := range (view.Working &^ (1 << s.Index)).All {
-		maxPortCount = max(maxPortCount, s.Siblings.GetStatus(index).WorkingPortCount)
+		sibling := s.Siblings.GetStatus(index)
+		maxPortCount, isSiblingReady = max(maxPortCount, sibling.WorkingPortCount), isSiblingReady || sibling.IsReady
 	}
 	if conditions.WorkingPortCount >= maxPortCount {
 		s.unimpairedAt = now
 	}
-	if !conditions.IsReady || s.unreadyAt == 0 {
-		s.unreadyAt = now
+	if !conditions.IsReady || conditions.IsIsolated || s.unreadyAt == 0 {
+		s.unreadyAt, s.hasStartedWithPoP = now, false
+	} else if isSiblingReady && maxPortCount == 0 { // A member counts its ports only after the warm-up.
+		s.hasStartedWithPoP = true
 	}
 	status := wire.MemberStatus{
 		IsReady: conditions.IsReady, IsDesignated: view.Designated == s.Index, Unreachable: view.Joined &^ view.Working, PacketsPerSecond: conditions.PacketsPerSecond,
 	}
-	if now-s.unreadyAt >= WarmUpDuration {
+	isWarm := now-s.unreadyAt >= WarmUpDuration
+	if isWarm {
 		status.WorkingPortCount = conditions.WorkingPortCount
-		if now-s.unimpairedAt < impairmentDelay {
-			s.balanceLoad(now, view, conditions)
-			status.Weight = uint16(max(baseWeight*conditions.getRelativeSize(s.Index)*math.Exp(s.logWeightFactor), 1))
-		}
+	}
+	if (isWarm || s.hasStartedWithPoP) && now-s.unimpairedAt < impairmentDelay {
+		s.balanceLoad(now, view, conditions)
+		status.Weight = uint16(max(baseWeight*conditions.getRelativeSize(s.Index)*math.Exp(s.logWeightFactor), 1))
 	}
 	s.Siblings.SetStatus(s.Index, status)
 	return status

@@ -39,6 +39,11 @@ type View struct {
 	inverseWeights [wire.MaxMembers]float32
 }
 
+// IsStandby reports whether a member works, but others get its traffic.
+func (v *View) IsStandby(index wire.MemberIndex) bool {
+	return (v.Working &^ v.Eligible).Contains(index)
+}
+
 // SelectMember returns the member for key, a site ID or a flow label. Copy 1 gets another member
 // than copy 0 if two are eligible. A member that joins or leaves moves only its own keys.
 func (v *View) SelectMember(key uint32, copyNumber uint8) wire.MemberIndex {

@@ -207,9 +207,7 @@ func (p *Peer) AppendMeasurements(measurements []link.Measurement) (_ []link.Mea
 	return p.link.AppendMeasurements(p.node.Now(), measurements), current.Remote.BootID
 }
 
-// ForgetFailures keeps the peer's past failures from lengthening its next hold-down.
+// ForgetFailures keeps the peer's past failures from lengthening a hold-down.
 func (p *Peer) ForgetFailures() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.link.ForgetPeerFailures()
+	p.updateLink(func() { p.link.ForgetPeerFailures(p.node.Now()) })
 }

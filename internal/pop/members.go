@@ -60,7 +60,9 @@ func (n *Node) updateMemberStatus() {
 	n.configMutex.Lock()
 	defer n.configMutex.Unlock()
 	now, config := n.mesh.Now(), n.snapshot.Load()
-	conditions := member.Conditions{IsReady: n.isReadyAt(now), PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets()))}
+	conditions := member.Conditions{
+		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().isMinority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
+	}
 	for provider := range config.ports.Providers.All() {
 		if !n.mesh.Monitor.IsPortDown(provider) {
 			conditions.WorkingPortCount++
@@ -74,11 +76,8 @@ func (n *Node) updateMemberStatus() {
 	if !status.IsDesignated {
 		n.self.undesignatedAt.Store(int64(now))
 	}
+	n.forgetMemberFailures(config)
 	for remote := range config.allLinks {
-		// The failures of a member that returns as a standby are not those of its PoP, for which its link may stand later.
-		if view := remote.pop.members.GetView(); (view.Working &^ view.Eligible).Contains(remote.index) {
-			remote.peer.ForgetFailures()
-		}
 		if profile := n.selectProfile(remote); profile != remote.config.Profile {
 			remote.config.Profile = profile
 			remote.peer.Configure(&remote.config)
@@ -90,6 +89,25 @@ func (n *Node) updateMemberStatus() {
 	}
 	n.announceToPoPs(config)
 	n.announceRouters(now)
+}
+
+// forgetMemberFailures acts on both ends of the links of a member that returns as a standby. Its failures
+// are not those of its PoP, for which those links may stand later.
+func (n *Node) forgetMemberFailures(config *snapshot) {
+	isStandby := n.siblings.members.GetView().IsStandby(n.self.Index)
+	for remote := range config.allLinks {
+		if isStandby || remote.pop.members.GetView().IsStandby(remote.index) {
+			remote.peer.ForgetFailures()
+		}
+	}
+	if !isStandby {
+		return
+	}
+	for site := range n.sites.all {
+		for peer := range site.allPeers {
+			peer.ForgetFailures()
+		}
+	}
 }
 
 func (n *Node) hasSiblings() bool { return n.siblings.members.GetView().Joined&^(1<<n.self.Index) != 0 }

@@ -32,6 +32,14 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+// playScenarioText plays a scenario in YAML, in parallel with other tests.
+func playScenarioText(t *testing.T, text string) {
+	t.Parallel()
+	description, err := scenario.Parse("inline", []byte(text))
+	require.NoError(t, err)
+	playScenario(t, description)
+}
+
 const overlapHeader = `
 underlay: {pops: 7}
 sites: {count: 40, tenants: 1}
@@ -67,39 +75,34 @@ func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
 - {at: 8s, for: 1.3s, action: pause, pop: fra}`},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			description, err := scenario.Parse("overlap", []byte(overlapHeader+"duration: "+test.duration+"\nevents:"+test.events))
-			require.NoError(t, err)
-			playScenario(t, description)
+			playScenarioText(t, overlapHeader+"duration: "+test.duration+"\nevents:"+test.events)
 		})
 	}
 }
 
 // Member 1 is drained last, so that the link to member 0 stands for the PoP.
 func TestFailureOfAMemberIsNoFirstFailureOfItsPoP(t *testing.T) {
-	t.Parallel()
-	description, err := scenario.Parse("member", []byte(`
+	for _, action := range []string{"kill", "pause", "set_member, down: true"} {
+		t.Run(action, func(t *testing.T) {
+			playScenarioText(t, `
 duration: 26s
 underlay: {pops: 4, members: {lhr: 2}}
 sites: {count: 16}
 traffic: [{class: voice, flows: 12, to: lhr, packets_per_second: 10, bidirectional: true}]
 events:
-- {at: 1s, for: 2s, action: kill, pop: lhr, member: 0}
+- {at: 1s, for: 2s, action: `+action+`, pop: lhr, member: 0}
 - {at: 12s, action: drain, pop: lhr, member: 1}
-- {at: 15s, for: 3s, action: set_paths, from: lhr, down: true}`))
-	require.NoError(t, err)
-	playScenario(t, description)
+- {at: 15s, for: 3s, action: set_paths, from: lhr, down: true}`)
+		})
+	}
 }
 
 // Without calls, an edge's rate grant is too small to test the size on all of its paths at once.
 func TestLargePacketsWithoutCallsSurviveASmallAccessMTU(t *testing.T) {
-	t.Parallel()
-	description, err := scenario.Parse("mtu", []byte(`
+	playScenarioText(t, `
 duration: 9s
 underlay: {pops: 3}
 sites: {count: 24, uplinks: 2}
 traffic: [{class: default, pairs: uniform, flows: 24, packets_per_second: 10, packet_bytes: 1400}]
-events: [{at: 1.5s, action: set_access, pop: iad, mtu: 1300}]`))
-	require.NoError(t, err)
-	playScenario(t, description)
+events: [{at: 1.5s, action: set_access, pop: iad, mtu: 1300}]`)
 }
