@@ -140,6 +140,13 @@ func (l *Link) ForgetPeerFailures(now time.Duration) {
 	l.peerHealth.LimitHoldDown(now + health.HoldDown)
 }
 
+// ProbeUnlessConfirmed probes the path on provider, unless the peer has acknowledged a datagram sent after since. Poll must follow.
+func (l *Link) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderID) {
+	if probed := l.findPath(provider); probed != nil && probed.isAlive() && l.confirmedAt < since {
+		probed.liveness.needsProbe = true
+	}
+}
+
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) {
 	if profile.IsLocal && !l.profile.IsLocal {

@@ -207,6 +207,11 @@ func (p *Peer) AppendMeasurements(measurements []link.Measurement) (_ []link.Mea
 	return p.link.AppendMeasurements(p.node.Now(), measurements), current.Remote.BootID
 }
 
+// ProbeUnlessConfirmed is link.Link.ProbeUnlessConfirmed.
+func (p *Peer) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderID) {
+	p.updateLink(func() { p.link.ProbeUnlessConfirmed(since, provider) })
+}
+
 // ForgetFailures keeps the peer's past failures from lengthening a hold-down.
 func (p *Peer) ForgetFailures() {
 	p.updateLink(func() { p.link.ForgetPeerFailures(p.node.Now()) })

@@ -18,6 +18,8 @@ const (
 	// acknowledgement cannot announce over 25.5 s.
 	standbyProbeInterval = 25 * time.Second
 	siblingProbeInterval = 250 * time.Millisecond
+	// maxUnverifiedTime bounds how long messages take a link that nothing confirms.
+	maxUnverifiedTime = time.Second
 	// handoverDuration lets a member that has become designated measure its paths before it reports them.
 	handoverDuration = 500 * time.Millisecond
 	// announcementCount is how often a changed status is sent on links that are seldom probed.
@@ -184,9 +186,19 @@ func (n *neighbor) checkMembers(indexes wire.MemberSet) {
 	}
 }
 
+// verifyPath precedes a message, which asks for no acknowledgement. On a link that is seldom probed, the
+// route probes to a failed member would otherwise vanish, and take down every route to its PoP.
+func (l *memberLink) verifyPath(now time.Duration, provider wire.ProviderID) {
+	if since := now - maxUnverifiedTime; time.Duration(l.verifiedAt.Load()) < since {
+		l.verifiedAt.Store(int64(now))
+		l.peer.ProbeUnlessConfirmed(since, provider)
+	}
+}
+
 // handleMemberStatus takes the reachable PoPs only from a designated member, because another seldom probes.
 func (w *worker) handleMemberStatus(sender *memberLink, status *wire.BackboneStatus) {
 	remote := sender.pop
+	sender.verifiedAt.Store(int64(w.Now()))
 	sender.reachedSiblings.Store(uint32(status.ReachedMembers))
 	previous := remote.members.GetView()
 	remote.checkMembers(remote.members.SetStatus(sender.index, status.MemberStatus))

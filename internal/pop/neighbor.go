@@ -38,6 +38,8 @@ type memberLink struct {
 	catchUp  peerCatchUp
 	// reachedSiblings is the last wire.BackboneStatus.ReachedMembers.
 	reachedSiblings atomic.Uint32
+	// verifiedAt is when the member last sent its status, or was asked for it.
+	verifiedAt atomic.Int64
 	// loads is for a member of this PoP.
 	loads receivedLoads
 	// relayedResponse is the last handshake response that was sent on untested routes.

@@ -69,6 +69,9 @@ func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	case !selection.IsHeldDown(provider) || w.countCopies(header) == 1:
 		provider = selection.SelectProvider(provider, header.Copy())
 	}
+	if header.Kind() != wire.PayloadPacket {
+		next.verifyPath(w.Now(), provider)
+	}
 	return mesh.Hop{
 		Peer:        next.peer,
 		Provider:    provider,

@@ -106,3 +106,13 @@ sites: {count: 24, uplinks: 2}
 traffic: [{class: default, pairs: uniform, flows: 24, packets_per_second: 10, packet_bytes: 1400}]
 events: [{at: 1.5s, action: set_access, pop: iad, mtu: 1300}]`)
 }
+
+// The other members still reach the failed one over the LAN, so none of them reports it.
+func TestRouteProbesLeaveAMemberThatCarriesNoPackets(t *testing.T) {
+	playScenarioText(t, `
+duration: 9s
+underlay: {pops: 5, members: {default: 3}}
+sites: {count: 15, tenants: 1}
+traffic: [{class: voice, pairs: all_pops, packets_per_second: 10}]
+events: [{at: 1s, action: set_member, pop: iad, member: 1, down: true}]`)
+}
