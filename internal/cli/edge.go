@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -20,10 +21,18 @@ func newEdgeCommand() *cobra.Command {
 			if err := daemon.JoinEdge(command.Context(), token, configPath, &config); err != nil {
 				return err
 			}
+			// The token is used up, and a join needs no privileges, so a failure is only a warning.
+			if err := daemon.GuardEdge(&config); err != nil {
+				fmt.Fprintf(command.OutOrStdout(), "Warning: packets for the tenant follow the host's own routes until the edge starts: %v\n", err)
+			}
 			return daemon.DescribeEdge(command.OutOrStdout(), &config)
 		})
 	flags := join.Flags()
 	flags.StringVar(&config.TUN.Name, "tun-name", nodeconfig.DefaultDeviceName, "name of the TUN device")
+	flags.Func("tun-namespace", "`PATH` of the network namespace for the TUN device and its routes", func(path string) (err error) {
+		config.TUN.NetworkNamespace, err = filepath.Abs(path)
+		return err
+	})
 	flags.Func("tun-address", "address of the TUN device inside the site's prefixes, as `IP/LENGTH`; repeatable", func(text string) error {
 		address, err := netip.ParsePrefix(text)
 		if err != nil {

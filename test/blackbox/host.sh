@@ -15,11 +15,17 @@ list_nodes() {
 	jq -r --arg host "$address" ".nodes[] | select(.host == \$host and $1) | [.role, .name] + .flags | @tsv" "$bundle/topology.json"
 }
 
+# find_namespace ROLE prints the network namespace in which the nodes of that role run.
+find_namespace() {
+	if [[ -e /run/netns/blackbox-$1 ]]; then echo "/run/netns/blackbox-$1"; else echo /proc/self/ns/net; fi
+}
+
 # create_node ROLE NAME init|join ARGUMENT...
 # A host has at most one member of a PoP or edge of a site, so the directory omits the index.
 create_node() {
 	local directory=$state/$1-${2%/*}
-	vasterline "$1" "${@:3}" --config "$directory/config.yaml" --data-directory "$directory/data" --credentials-directory "$directory/credentials" >/dev/null
+	nsenter "--net=$(find_namespace "$1")" vasterline "$1" "${@:3}" \
+		--config "$directory/config.yaml" --data-directory "$directory/data" --credentials-directory "$directory/credentials" >/dev/null
 }
 
 create_token() { vasterline token join "$1" "$2" --timeout 2m --output json | jq -r '.secrets[0]'; }
@@ -46,10 +52,12 @@ apply_backbone() {
 # join_node ROLE NAME FLAG...
 # An edge without the namespace of network.sh gets one for its TUN device alone.
 join_node() {
-	create_node "$1" "$2" join "$(create_token "${1/edge/site}" "$2")" "${@:3}"
-	[[ $1 == edge && ! -e /run/netns/blackbox-edge ]] || return 0
-	[[ -e /run/netns/blackbox-$2 ]] || ip netns add "blackbox-$2"
-	sed -i -E "s|^( +)addresses:|\1network_namespace: /run/netns/blackbox-$2\n&|" "$state/edge-$2/config.yaml"
+	local flags=("${@:3}")
+	if [[ $1 == edge && ! -e /run/netns/blackbox-edge ]]; then
+		[[ -e /run/netns/blackbox-$2 ]] || ip netns add "blackbox-$2"
+		flags+=(--tun-namespace "/run/netns/blackbox-$2")
+	fi
+	create_node "$1" "$2" join "$(create_token "${1/edge/site}" "$2")" "${flags[@]}"
 }
 
 join_nodes() {
@@ -77,9 +85,7 @@ start_nodes() {
 			exec 9>>"$directory/pid"
 			flock --nonblock 9 || exit 0
 			echo "$BASHPID" >"$directory/pid"
-			namespace=/run/netns/blackbox-${name%%-*}
-			[[ -e $namespace ]] || namespace=/proc/self/ns/net
-			GOMAXPROCS=${thread_counts[${name%%-*}]} exec nsenter "--net=$namespace" vasterline "${name%%-*}" run --config "$directory/config.yaml"
+			GOMAXPROCS=${thread_counts[${name%%-*}]} exec nsenter "--net=$(find_namespace "${name%%-*}")" vasterline "${name%%-*}" run --config "$directory/config.yaml"
 		) >>"$directory/log" 2>&1 &
 	done
 }

@@ -158,9 +158,13 @@ func (c *cluster) applyManifest(manifest string) {
 	c.requireCLI("apply -f " + path)
 }
 
-func (c *cluster) enrollNode(h host, role, name, arguments string) {
+func (c *cluster) createNode(h host, role, name, arguments string) {
 	h.requireScript("%s %s %s --config %[4]s.yaml --data-directory %[4]s/data --credentials-directory %[4]s/credentials",
 		binaryPath, role, arguments, filepath.Join(c.directory, name))
+}
+
+func (c *cluster) enrollNode(h host, role, name, arguments string) {
+	c.createNode(h, role, name, arguments)
 	c.startNode(h, role, name)
 }
 

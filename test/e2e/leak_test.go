@@ -79,7 +79,7 @@ type lanSite struct {
 	capture           *uplinkCapture
 }
 
-func (c *cluster) startLANSite(number int, extraPrefixes string) lanSite {
+func (c *cluster) joinLANSite(number int, extraPrefixes string) lanSite {
 	s := lanSite{name: fmt.Sprint("red-", number)}
 	s.edge = c.addUnderlayHost(s.name)
 	s.workstation = s.edge.addLANHost(fmt.Sprintf("10.%d.0", number))
@@ -90,8 +90,13 @@ func (c *cluster) startLANSite(number int, extraPrefixes string) lanSite {
 	s.workstation.requireScript("ip address add fd00:%[1]d::2/64 dev wan nodad; ip route add default via fd00:%[1]d::1", number)
 	s.capture = s.edge.startCapture()
 	c.applyManifest(fmt.Sprintf("sites: [{name: red-%[1]d, tenant: red, prefixes: [10.%[1]d.0.0/16, 'fd00:%[1]d::/48', %s], allow_nested_prefixes: true, pops: [west]}]", number, extraPrefixes))
-	c.enrollNode(s.edge, "edge", s.name, "join --metrics-listen 127.0.0.1:7492 "+c.requireCLI("token join site "+s.name))
-	// The host is an ordinary router until the first start of its edge.
+	c.createNode(s.edge, "edge", s.name, "join --metrics-listen 127.0.0.1:7492 "+c.requireCLI("token join site "+s.name))
+	return s
+}
+
+func (c *cluster) startLANSite(number int, extraPrefixes string) lanSite {
+	s := c.joinLANSite(number, extraPrefixes)
+	c.startNode(s.edge, "edge", s.name)
 	s.edge.waitUntil("curl -sf 127.0.0.1:7492/readyz")
 	return s
 }
@@ -134,7 +139,7 @@ func (s lanSite) assertNoLeak(situation string) {
 func TestNoCustomerPacketLeavesByUplink(t *testing.T) {
 	c := startCluster(t, "curl")
 	c.startLANSite(1, "")
-	s := c.startLANSite(2, "")
+	s := c.joinLANSite(2, "")
 	// Another site, the site's own prefixes outside its LAN, and a site that is deleted below.
 	const destinations = "10.1.0.2 fd00:1::2 10.2.99.1 fd00:2:0:99::1 10.3.0.1 fd00:3::1"
 	assertClosed := func(situation string) {
@@ -142,6 +147,8 @@ func TestNoCustomerPacketLeavesByUplink(t *testing.T) {
 		s.edge.sendDatagrams(destinations)
 		s.assertNoLeak(situation)
 	}
+	assertClosed("joined")
+	c.startNode(s.edge, "edge", s.name)
 	sender := c.startEdge("red-3")
 	sender.waitUntilReachable("10.2.0.2")
 	sender.sendDatagrams(destinations)
@@ -182,6 +189,15 @@ func TestNoCustomerPacketLeavesByUplink(t *testing.T) {
 		_, leaks := s.capture.getResult()
 		assert.Subset(t, leaks, []string{"10.2.0.2 > 10.1.0.2", "fd00:2::2 > fd00:1::2"})
 	}, recoveryBound, time.Millisecond, "the capture must see packets once the edge is erased")
+}
+
+func TestJoinGuardsOnlyTheNamespaceOfTheDevice(t *testing.T) {
+	c := startCluster(t)
+	h, path := c.addUnderlayHost("red-1"), filepath.Join(c.directory, "namespace")
+	h.requireScript("touch %[1]s; unshare --net=%[1]s true", path)
+	c.createNode(h, "edge", "red-1", "join --tun-namespace "+path+" "+c.requireCLI("token join site red-1"))
+	assert.Regexp(t, `(?s)unreachable 10.2.0.0/24.*unreachable fd00:2::/64`, h.requireScript("nsenter --net=%s ip route show table all", path))
+	assert.NotContains(t, h.requireScript("ip rule; ip route show table all"), "7400")
 }
 
 func TestHubCarriesSiteAndNotHost(t *testing.T) {
