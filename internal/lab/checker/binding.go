@@ -94,7 +94,13 @@ func (c *checker) findEnforcedTime(pop int, reachableTime time.Duration) time.Du
 func (c *checker) couldBypassChange(flow *flow, packet delivery, change *receiverChange) bool {
 	bindings := c.getBindings(change.End)
 	paths := slices.Concat(c.appendPossiblePaths(nil, flow, packet.site, packet.Interval), c.listLocalPaths(flow.Source, packet.site, packet.End))
+	phases := c.phases[c.findPhaseIndex(packet.Start) : c.findPhaseIndex(packet.End)+1]
+	hadAccess := func(site, pop, direction int) bool {
+		return slices.ContainsFunc(phases, func(p *phase) bool { return p.summarizeAccess(site, pop, direction, selectRunning).loss < 1 })
+	}
 	return slices.ContainsFunc(paths, func(path wire.SegmentList) bool {
-		return packet.Start < min(bindings[getIngress(path)].enforcedTime, bindings[getEgress(path)].enforcedTime)
+		ingress, egress := getIngress(path), getEgress(path)
+		return packet.Start < min(bindings[ingress].enforcedTime, bindings[egress].enforcedTime) &&
+			hadAccess(flow.Source, ingress, outbound) && hadAccess(packet.site, egress, inbound)
 	})
 }

@@ -77,6 +77,15 @@ func TestBoundPoPSpreadsAChangeWithoutAController(t *testing.T) {
 	}
 }
 
+func TestUnboundPoPThatASiteCannotReachExcusesNothing(t *testing.T) {
+	f := newFixture()
+	f.Run.Sites[2].PoPs = []int{2, 1}
+	f.Run.Timeline.Restrictions = []evidence.Restriction{{Site: 2, IsDenied: true, Interval: testWrite}}
+	f.addFault(t, newInterval(2, 99), "{action: partition, pops: p1}", "{action: set_paths, from: p1, down: true}", "{action: set_access, pop: p1, down: true}")
+	f.addConstantFlow(scenario.ClassBulk, outcome{path: newPath(0, 0, 2)}).Source = 1
+	assert.Zero(t, f.checkRun(t, report.NoMisdelivery).Exemptions[report.UnreachableChange])
+}
+
 func TestResumedPoPMustNotMisdeliverItsQueue(t *testing.T) {
 	f := newFixture()
 	f.Run.Timeline.Restrictions = []evidence.Restriction{{Site: 2, IsDenied: true, Interval: testWrite}}

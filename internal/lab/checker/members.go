@@ -83,8 +83,10 @@ func (p *phase) iterateMembers(pop int, members memberSet) iter.Seq[underlay.End
 	}
 }
 
-// getPath returns the conditions of a path for the members that are up.
-func (p *phase) getPath(hop evidence.Link) underlay.Conditions { return p.findBestPath(hop, selectUp) }
+// getPath returns the conditions of a path for the running members. A lost disk counts only for recovery.
+func (p *phase) getPath(hop evidence.Link) underlay.Conditions {
+	return p.findBestPath(hop, selectRunning)
+}
 
 // findBestPath returns the conditions of a path between its best pair of selected members. It is
 // down if either PoP has none.
@@ -110,6 +112,10 @@ func (p *phase) summarizeAccess(site, pop, direction int, selectMembers memberSe
 		best = best.merge(p.summarizeUplink(underlay.Endpoint{Kind: underlay.KindSite, Index: site, Uplink: index}, pop, direction, selectMembers))
 	}
 	return best
+}
+
+func (p *phase) hasHealthyAccess(site, pop int) bool {
+	return p.summarizeAccess(site, pop, outbound, selectUp).isHealthy && p.summarizeAccess(site, pop, inbound, selectUp).isHealthy
 }
 
 func (p *phase) summarizeUplink(uplink underlay.Endpoint, pop, direction int, selectMembers memberSelector) linkSummary {

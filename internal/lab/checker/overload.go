@@ -70,7 +70,7 @@ func (c *checker) setDemands(current *phase) {
 func (p *phase) sumPathCapacities(pop, provider int) (capacitiesMbps [2]float64) {
 	for peer := range p.pops {
 		for direction, ends := range [2][2]int{outbound: {pop, peer}, inbound: {peer, pop}} {
-			if path := p.getPath(evidence.Link{Source: ends[0], Destination: ends[1], Provider: provider}); !path.Down {
+			if path := p.findBestPath(evidence.Link{Source: ends[0], Destination: ends[1], Provider: provider}, selectUp); !path.Down {
 				capacitiesMbps[direction] += path.CapacityMbps
 			}
 		}
@@ -100,15 +100,16 @@ func (p *phase) computeUplinkOverload(flow *flow, receiver int) float64 {
 }
 
 // computePoPOverload returns the part of a flow that cannot fit through its sites' PoPs. A low-latency
-// flow must not leave a healthy primary PoP. Any other could also use what the secondary has to spare.
-func (p *phase) computePoPOverload(flow *flow, ingresses, egresses []int) (loss float64) {
+// flow must not leave a healthy, undrained primary PoP. Any other could also use what the secondary has to spare.
+func (p *phase) computePoPOverload(flow *flow, receiver int, ingresses, egresses []int) (loss float64) {
 	if ingresses[0] == egresses[0] {
 		return 0
 	}
 	for direction, pops := range [2][]int{outbound: ingresses, inbound: egresses} {
-		total := p.demandsMbps[pops[0]][direction]
+		total, site := p.demandsMbps[pops[0]][direction], [2]int{outbound: flow.Source, inbound: receiver}[direction]
+		mustStay := flow.isLowLatency() && !p.pops[pops[0]].isDrained && p.hasHealthyAccess(site, pops[0])
 		for _, pop := range pops[1:] {
-			if secondary := p.demandsMbps[pop][direction]; !flow.isLowLatency() {
+			if secondary := p.demandsMbps[pop][direction]; !mustStay {
 				total.capacity += max(secondary.capacity-secondary.all, 0)
 			}
 		}

@@ -107,6 +107,21 @@ func TestAvoidableLoss(t *testing.T) {
 	}
 }
 
+func TestOnlyAPrimaryThatACallMustUseExcusesItsOverload(t *testing.T) {
+	const smallPort = "{action: set_port, pop: p0, capacity_mbps: 0.06}"
+	newOverload := func(faults ...string) *fixture {
+		f := newFixture()
+		f.addFault(t, newInterval(0, 99), faults...)
+		f.addDisturbedFlow(scenario.ClassVoice, newInterval(10, 11), outcome{})
+		return f
+	}
+	newOverload(smallPort).checkRun(t)
+	newOverload(smallPort, "{action: set_access, pop: p0, down: true}").checkRun(t, report.Recovery)
+	drained := newOverload(smallPort)
+	drained.Run.Timeline.Drains = []evidence.Drain{{PoP: 0, Interval: newInterval(0, 99)}}
+	drained.checkRun(t, report.Recovery)
+}
+
 func TestHeadlessForwarding(t *testing.T) {
 	for endSeconds, failures := range map[float64][]report.Promise{11: nil, 14: {report.Recovery, report.HeadlessForwarding}} {
 		f := newFixture()

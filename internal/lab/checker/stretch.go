@@ -163,10 +163,7 @@ func (c *checker) checkPrimaryPoPs(totals *stretchTotals, finder *routeFinder, f
 
 // isPrimaryUsable reports whether a site must use its primary PoP for traffic with remotePoP.
 func (c *checker) isPrimaryUsable(finder *routeFinder, site, primary, remotePoP int) bool {
-	isWorking := func(phase *phase) bool {
-		return phase.summarizeAccess(site, primary, outbound, selectUp).isHealthy &&
-			phase.summarizeAccess(site, primary, inbound, selectUp).isHealthy && phase.hasBackbone(primary)
-	}
+	isWorking := func(phase *phase) bool { return phase.hasHealthyAccess(site, primary) && phase.hasBackbone(primary) }
 	return !finder.phase.pops[primary].isDrained && isWorking(finder.phase) && !c.hasFailedTwice(finder.phase.Start, isWorking) &&
 		len(finder.findRoutes(primary)[remotePoP]) > 0 && len(finder.findRoutes(remotePoP)[primary]) > 0
 }

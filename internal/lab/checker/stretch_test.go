@@ -64,6 +64,11 @@ func TestEligibleDetourIsTheBestPath(t *testing.T) {
 		"loss under 1%":    func(f *fixture) { f.getPath(0, 1, 1).LossPercent = 0.9 },
 		"failed once":      func(f *fixture) { f.killNodes(newInterval(1, 2), evidence.RolePoP, 1) },
 		"headless transit": func(f *fixture) { f.addFault(t, newInterval(0, 99), "{action: partition, pops: p1}") },
+		"headless transit with a stale disk": func(f *fixture) {
+			f.addFault(t, newInterval(0, 99), "{action: partition, pops: p1}")
+			f.killNodes(newInterval(1, 2), evidence.RolePoP, 1)
+			f.Run.Timeline.NodeOutages[0].IsDiskStale = true
+		},
 		"filled by bulk": func(f *fixture) {
 			f.getPath(1, 2, 1).CapacityMbps = 0.18
 			f.addConstantFlow(scenario.ClassBulk, outcome{path: newPath(1, 0, 1, 2)})
