@@ -62,3 +62,7 @@ no further loss in 70 s. In 40 runs with 4% bursty or 20% random loss, the new s
 | And no full-size probes or loss tests | 17 |
 
 The guess that the probe interval mattered was wrong: each path had a 1,500-byte probe a minute, in each direction.
+
+The longer interval broke two timeouts that were written for a shorter one. The PoP [reported the uplink as down](incident-history.md). It also
+discarded the unconfirmed session of a rekey after 15 s, before the edge's next probe had used it: 13 `unknown_session` drops in 10 idle minutes, each
+repaired by a reset. No failover gap over 150 ms showed in 12 seeds. Sessions are now kept for three probe intervals, which gives no such drop and 14 bytes a second.

@@ -18,10 +18,12 @@ const (
 	rekeyJitter   = 90 * time.Second
 	// sessionLifetime ends a key's use even if every rekey is blocked. It leaves 160 s for retries.
 	sessionLifetime = 5 * time.Minute
-	// These are how long a session other than the current one outlives its last datagram. They exceed the
-	// longest silence of a standby edge, and three probe intervals between two members, whose payloads
+	// These are how long a session other than the current one outlives its last datagram. Each covers three
+	// probe intervals: of a standby edge, of an unused metered uplink, and between two members, whose payloads
 	// may meanwhile arrive through other PoPs.
-	accessSessionRetention, neighborSessionRetention = 15 * time.Second, 80 * time.Second
+	accessSessionRetention   = 3 * wire.StandbyProbeInterval
+	meteredSessionRetention  = 3 * wire.MeteredProbeInterval
+	neighborSessionRetention = 80 * time.Second
 	// maxUnconfirmedSessions bounds the memory that replayed initiations can take.
 	maxUnconfirmedSessions = 4
 	maxConfirmedSessions   = 8
@@ -219,6 +221,8 @@ func (p *Peer) expireSessions(now time.Duration) time.Duration {
 	next, current, retention := link.Never, p.current.Load(), accessSessionRetention
 	if p.role == RoleNeighbor {
 		retention = neighborSessionRetention
+	} else if p.uplink.IsMetered {
+		retention = meteredSessionRetention
 	}
 	getExpiry := func(s *peerSession) time.Duration {
 		if s == current {

@@ -31,3 +31,12 @@ func TestSessionKeysExpireWhenRekeyingFails(t *testing.T) {
 		b.assertNoLoss(observeFlows(flows, 5*time.Second, func() {}))
 	})
 }
+
+// The edge uses a new session only with its next probe, and both ends must keep their keys until then.
+func TestAnUnusedMeteredUplinkKeepsItsSessionAcrossRekeys(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 7, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+		time.Sleep(10 * time.Minute)
+		assert.Zero(b.t, b.countDrops()["unknown_session"])
+	})
+}
