@@ -30,6 +30,18 @@ A trace of the first estimator showed no sample above 13 ms except in the first 
 The namespaces have no jitter, which hid a collapse. In a model with 0 to 20 ms of it, the minimum of a window often looked like a queue, each such episode measured the limit
 itself as the capacity, and the line ended 5% busy. With three times the measured jitter added to the threshold it is 98% busy, and its queue reaches 20 ms.
 
+Separate machines showed a second collapse. On hosts that were 90% busy, sites with constant traffic of a few Mbit/s lost a quarter of it for 2 to 8 s, seven times in 290 s. A host that
+was slow for one window gave a low capacity, and the limit needed seconds to grow back. A model slows a line to 35% of its traffic for up to 200 ms every 3 s:
+
+| After the queue has drained, the capacity is | Traffic shed at 3 Mbit/s | At 20 Mbit/s |
+| --- | --- | --- |
+| As measured | 41% | 42% |
+| At least the rate of that last window | Not measured | 35% |
+| Raised by 10% a window, up to the mean rate before the queue | 5.5% | 8.4% |
+| That mean rate at once (chosen), with or without the steps | 0.03% | 1.7% |
+
+A line that has really become slower now builds a second queue before the limit follows it.
+
 A declared rate costs 7%: 3% is left for probes, and a paced 1,500-byte packet takes two datagrams of its own.
 
 ## Loss

@@ -12,6 +12,8 @@ const (
 	// windowDuration holds three acknowledgements of a call. Their minimum filters jitter.
 	windowDuration                = 60 * time.Millisecond
 	minWindowDuration, surgeDelay = 15 * time.Millisecond, 10 * time.Millisecond
+	// A mean rate covers about meanWindowCount windows.
+	meanWindowCount = 4
 	// Uniform jitter spans jitterFactor times its mean difference.
 	jitterFactor = 3
 	// A line is taken to be between these rates. A faster one's delay is more likely that of a busy host.
@@ -32,6 +34,8 @@ type Estimator struct {
 	// RateBps is the limit, or 0.
 	RateBps     float64
 	capacityBps float64
+	// unqueuedBps is the recent mean rate that the line has delivered since its last queue.
+	unqueuedBps float64
 
 	windowStart link.Delivery
 	windowDelay time.Duration
@@ -70,11 +74,17 @@ func (e *Estimator) AddDelivery(now time.Duration, delivery link.Delivery, load 
 	e.foreignDelay = min(e.foreignDelay, delay)
 	deliveredBps := 8 * float64(delivery.ByteCount-start.ByteCount) / elapsed.Seconds()
 	mayBeFull := (load.IsElastic || load.IsLimited || delivery.LostCount > start.LostCount) && deliveredBps >= minRateBps && deliveredBps <= maxRateBps
-	switch {
-	case delay >= threshold && (mayBeFull || e.drainDeadline != 0):
+	if delay >= threshold && (mayBeFull || e.drainDeadline != 0) {
 		e.drainQueue(now, delivery, deliveredBps)
-	case e.RateBps != 0:
-		e.drainDeadline, e.RateBps = 0, max(e.RateBps, cruisingShare*e.capacityBps)
+		return
+	}
+	if e.drainDeadline != 0 {
+		// A short slowdown of the line or of a host also builds a queue, so the earlier rate is tried once more.
+		e.capacityBps, e.unqueuedBps, e.drainDeadline = max(e.capacityBps, e.unqueuedBps), 0, 0
+	}
+	e.unqueuedBps += (deliveredBps - e.unqueuedBps) / meanWindowCount
+	if e.RateBps != 0 {
+		e.RateBps = max(e.RateBps, cruisingShare*e.capacityBps)
 		if load.IsLimited {
 			e.RateBps *= 1 + min(max((e.RateBps/e.capacityBps-1.05)/4, minGrowth), maxGrowth)
 		}
