@@ -22,6 +22,8 @@ type receiver struct {
 	eliminator   redundancy.Eliminator
 	quarantine   quarantine
 	takeover     takeover
+	// expeditedAt is when an expedited packet last arrived.
+	expeditedAt time.Duration
 
 	assignment *vasterlinev1.Assignment
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
@@ -72,6 +74,9 @@ func (r *receiver) handlePacket(value []byte) drop.Reason {
 	}
 	if !r.acceptPacket(&record) {
 		return drop.SecondCopy
+	}
+	if record.Treatment&wire.TreatmentExpedited != 0 {
+		r.expeditedAt = r.Now()
 	}
 	r.writePacket(record.Data)
 	return drop.None

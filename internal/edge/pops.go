@@ -52,6 +52,9 @@ type popLink struct {
 // getPeer returns the peer on the best uplink.
 func (p *popLink) getPeer() *mesh.Peer { return p.peers.GetBestPeer() }
 
+// perfectScore is that of a PoP that meets every criterion.
+const perfectScore = 0
+
 // computeScore ranks the PoP. Greater is better.
 func (p *popLink) computeScore() int {
 	quality, score := p.getPeer().Selection().State(), 0
@@ -64,8 +67,8 @@ func (p *popLink) computeScore() int {
 		!p.getPeer().Selection().IsPeerRecovering(),
 	} {
 		score <<= 1
-		if criterion {
-			score++
+		if !criterion {
+			score--
 		}
 	}
 	return score
@@ -106,17 +109,32 @@ func (r *receiver) selectPoP() {
 		r.node.switchCount.Add(1)
 		r.node.options.Logger.Info("active PoP changed", "pop", best.name)
 	}
+	r.updateProfiles(best)
+}
+
+// needsStandbys reports whether the edge must notice at once that a standby has returned. The other edges take
+// a probe interval, which spreads the thousands of handshakes with a PoP that restarts.
+func (r *receiver) needsStandbys(active *popLink) bool {
+	return active == nil || active.computeScore() != perfectScore ||
+		r.node.mesh.Monitor.HasExpeditedTraffic(r.Now()) || r.Now()-r.expeditedAt < wire.StandbyProbeInterval
+}
+
+// updateProfiles sets how actively each link is probed.
+func (r *receiver) updateProfiles(active *popLink) {
+	needsStandbys := r.needsStandbys(active)
 	for _, current := range r.pops {
 		interval := wire.StandbyProbeInterval
 		if !current.isReady.Load() {
 			interval = waitingProbeInterval
-		} else if current.id == r.pops[0].id && r.isHome(current) || current == best || r.Now() < r.moveEndsAt {
+		} else if current.id == r.pops[0].id && r.isHome(current) || current == active || r.Now() < r.moveEndsAt {
 			interval = preferredProbeInterval
 		}
-		interval *= time.Duration(current.config.Providers.Len())
+		profile := current.config.Profile
+		profile.ProbeInterval = interval * time.Duration(current.config.Providers.Len())
+		profile.IsSpare = interval == wire.StandbyProbeInterval && !needsStandbys
 		needsMeteredUplink := current.getPeer().Uplink().IsMetered || current.workingUplinks == 0
-		if interval != current.config.Profile.ProbeInterval || needsMeteredUplink != current.needsMeteredUplink {
-			current.config.Profile.ProbeInterval, current.needsMeteredUplink = interval, needsMeteredUplink
+		if profile != current.config.Profile || needsMeteredUplink != current.needsMeteredUplink {
+			current.config.Profile, current.needsMeteredUplink = profile, needsMeteredUplink
 			r.configurePeers(current)
 		}
 	}

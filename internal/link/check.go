@@ -204,7 +204,7 @@ func (l *Link) planRetry(now time.Duration, current *path, actions *Actions) {
 			state.nextRetryAt = Never
 		}
 	}
-	if l.profile.ProbeInterval > maxRetryInterval {
+	if l.profile.ProbeInterval > maxRetryInterval && (!l.profile.IsSpare || l.hasAlivePath()) {
 		state.nextRetryAt = min(state.nextRetryAt, l.getNextSlot(now, current, maxRetryInterval))
 	}
 	actions.pollBy(state.nextRetryAt)

@@ -33,6 +33,8 @@ type Profile struct {
 	ProbesEdge bool
 	// IsMetered leaves out the tests of size and loss while the link carries no traffic.
 	IsMetered bool
+	// IsSpare leaves the return of a peer that is down to the scheduled probes.
+	IsSpare bool
 }
 
 // ProviderSet is a bitmap indexed by provider ID.

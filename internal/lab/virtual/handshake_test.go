@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"vasterline.dev/vasterline/internal/udpio/memnet"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 func TestFailedHandshakesAreReportedWithTheirCause(t *testing.T) {
@@ -40,5 +41,22 @@ func TestFailedHandshakesAreReportedWithTheirCause(t *testing.T) {
 		newPoPFailure(lhr)(b)()
 		time.Sleep(time.Second)
 		assert.Empty(b.t, getFailures(iad)+getFailures(lhr))
+	})
+}
+
+func TestIdleEdgesSpreadTheirHandshakesWithARestartedStandby(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 61, popCount: 3, siteCount: 120}, func(b *backbone) {
+		process, homeCount := b.pops[1], len(b.listSitesAt(1))
+		countSessions := func() int { return len(process.node.BuildReport().GetConnectedSites()) }
+		siteCount := countSessions()
+		process.stop()
+		time.Sleep(7 * time.Second)
+		b.startMember(process)
+		time.Sleep(time.Second)
+		assert.GreaterOrEqual(t, countSessions(), homeCount)
+		assert.Less(t, countSessions(), (homeCount+siteCount)/2)
+		time.Sleep(wire.StandbyProbeInterval)
+		assert.Equal(t, siteCount, countSessions())
 	})
 }
