@@ -14,6 +14,11 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 	}
 	secondMember := s.node.secondMember.Load()
 	switch {
+	case active.getPeer().Selection().State() == health.Down:
+		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
+		if other := s.node.standby.Load(); other != nil && other != active {
+			s.sendDivergentCopy(other, treatment|wire.TreatmentSecondCopy, &packet)
+		}
 	case standby != nil && treatment&wire.TreatmentDiverted != 0:
 		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, &packet)
 		treatment |= wire.TreatmentSecondCopy

@@ -63,6 +63,9 @@ func TestOverlappingFaultsBreakNoPromise(t *testing.T) {
 - {at: 1s, action: kill, pop: sjc}
 - {at: 1.5s, action: set_paths, down: true, to: iad, one_way: true}
 - {at: 5s, action: set_access, pop: lhr, down: true}`},
+		{"primary restarts while its sites only send", "8s", `
+- {at: 1s, action: set_uplink, pop: sjc, one_way: true, down: true}
+- {at: 1.5s, for: 0.5s, action: kill, pop: sjc}`},
 		{"last PoP is cut off", "9s", lastPoPEvents + "from: iad}"},
 		{"standby restarts while the primary is cut off", "9s", `
 - {at: 1s, action: set_paths, from: sjc, down: true}
