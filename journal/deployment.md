@@ -107,3 +107,28 @@ A drain now takes about 3 s instead of 1.2 s, and the guide no longer waits befo
 
 The drain of a transit PoP whose only alternative is held down hangs if the earlier hold-down change is reverted, and ends with it.
 That fits the 44 s drain, although the 12 machines were not tried again.
+
+## The guide on eleven empty hosts
+
+The package of 0.2.0 was installed in new Debian 12 containers that boot systemd and systemd-networkd: three replicas and three PoPs on two providers, a
+second member, an edge with two uplinks, two edges with keepalived, and a backup site. The namespace tests run every node as root and without
+the units, so they had missed the first three of these faults.
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| No service started | `join` created `/var/lib/vasterline` with the mode of its leaf, 0700. `StateDirectory=` creates it with 0755 only if it is missing. | Parents get 0755, and the package creates the directory |
+| None started after a join with umask 077 | The configuration file was 0600 | It ignores the umask |
+| An edge or replica that booted with one link down did not start | `network-online.target` waits for every link, for up to 2 minutes | The units follow `network.target` |
+| The replica then restarted in a loop | `metrics_listen` was the one socket without `IP_FREEBIND` | It shares the API's listener code |
+| `status --wait` ended with "no PoP reports" above "3 of 3 report" | The overall state is up to 1 s old | It waits for that too |
+| A stopped replica was no cause in the overall state | The monitor sees only PoPs' reports | The leader adds its replicas |
+
+Pings at 50 a second from the LAN, one run each, lost these:
+
+| Event | Voice | Trading | Default |
+| --- | --- | --- | --- |
+| One of two uplinks drops everything | 2 | 0 | 5 |
+| Both edges, or both members, restart in turn | 0 | 0 | 0 |
+| A member loses power | 5 | 0 | 5 |
+| The active edge loses power | 9 | 9 | 9 |
+| It boots again | 0 | 0 | 0 |

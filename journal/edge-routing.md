@@ -32,8 +32,8 @@ the main one, a LAN that goes down while the edge is stopped falls through to th
 - With a hub, that error still took the uplink, because it has no source at lookup time and so looks like the host's traffic. Rules have no
   ICMP type selector, but the kernel's lookup key keeps type and code where the destination port is, and `dport 768-1023` selects type 3.
   `TestHubCarriesSiteAndNotHost` depends on it. Matching all of ICMP would have sent the operator's `ping` to the hub.
-- The first capture test saw one packet. It was sent between `join` and the first start. `join` still installs nothing: it also runs
-  where images are built and for devices in other namespaces. The manual states the gap.
+- The first capture test saw one packet. It was sent between `join` and the first start. The manual first only stated that gap, because `join`
+  also runs without privileges and for devices in other namespaces. It now installs the guard, warns if it cannot, and takes `--tun-namespace`.
 
 ## Reconciliation
 
@@ -41,5 +41,6 @@ Each netlink event starts a whole pass: dump, plan, apply the difference. Readin
 of a link without any, and a bulk change overflows the socket. With 50,000 prefixes (100,000 routes) a pass without changes takes 0.27 s, one
 after a link flap 0.94 s, and the first 1.57 s. Two thirds of the time to write a route is inside `sendto`, so batching requests was not built.
 
-Routes and rules have the protocol `kernel`, which systemd-networkd is known to leave alone when it removes foreign state. That, and the
-order of the boot unit, were not tested under a running systemd.
+Routes and rules have the protocol `kernel`, which systemd-networkd is known to leave alone when it removes foreign state. Under systemd 252, they
+survived `systemctl restart systemd-networkd` and `networkctl reconfigure` while the edge was stopped. In a boot, the guard finished 78 ms before the uplink came up,
+and a loop that sent 200 datagrams a second from the first unit on leaked none.

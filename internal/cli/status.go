@@ -76,6 +76,10 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context, target *rolloutTarge
 		}
 	}
 	names = append(names, listInactiveMembers(network)...)
+	// The leader derives the overall state once a second.
+	if len(names) == 0 && network.ReportingPopCount > 0 && network.Health != nil && network.Health.State == vasterlinev1.NetworkHealth_UNKNOWN {
+		names = append(names, "the overall state")
+	}
 	if len(names) == 0 {
 		return "", nil
 	}

@@ -1,14 +1,11 @@
 package controller
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 
-	"golang.org/x/sys/unix"
-
+	"vasterline.dev/vasterline/internal/freebind"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
@@ -17,12 +14,8 @@ type apiListeners []net.Listener
 
 // openAPIListeners also binds an address that the host does not have yet.
 func openAPIListeners(settings *nodeconfig.Controller) (listeners apiListeners, err error) {
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (optionErr error) {
-		err := socket.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_FREEBIND, 1) })
-		return errors.Join(err, optionErr)
-	}}
 	for _, address := range settings.ListAPIListenAddresses() {
-		listener, err := config.Listen(context.Background(), "tcp", address.String())
+		listener, err := freebind.ListenTCP(address)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("api_listen: %w", err), listeners.Close())
 		}

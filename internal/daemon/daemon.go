@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"vasterline.dev/vasterline/internal/freebind"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
@@ -85,7 +85,7 @@ func newLogger(config nodeconfig.Common, output io.Writer) *slog.Logger {
 // runNode runs n, its background tasks and the metrics server until ctx ends or n fails.
 func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Context)) error {
 	if p.config.MetricsListen.IsValid() {
-		listener, err := net.Listen("tcp", p.config.MetricsListen.String())
+		listener, err := freebind.ListenTCP(p.config.MetricsListen)
 		if err != nil {
 			return fmt.Errorf("metrics_listen: %w", err)
 		}

@@ -46,7 +46,7 @@ func Write(path string, config Config) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o644)
+	return renameio.WriteFile(path, text, 0o644, renameio.IgnoreUmask()) // A service user reads it.
 }
 
 // removeEmptyValues replaces `omitempty`, which treats every netip value as empty.

@@ -45,7 +45,7 @@ func Open(options Options) (*Device, error) {
 	}
 	device.Close()
 	if errors.Is(err, os.ErrPermission) {
-		err = fmt.Errorf("%w (this needs root or CAP_NET_ADMIN)", err)
+		err = fmt.Errorf("%w (this needs root, or CAP_NET_ADMIN and write access to /dev/net/tun)", err)
 	}
 	return nil, fmt.Errorf("create TUN device %q: %w", options.Name, err)
 }

@@ -8,10 +8,10 @@ import (
 
 func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 	c := newCluster(t, ipv4Underlay)
-	c.enrollNode(c.backbone, "controller", "controller", "init --address a=192.0.2.1:7400 --address b=192.0.2.2:7400")
+	c.enrollNode(c.backbone, "controller", "controller", "init --metrics-listen 192.0.2.1:7490 --address a=192.0.2.1:7400 --address b=192.0.2.2:7400")
 	c.applyManifest(clusterManifest)
 	c.enrollNode(c.backbone, "pop", "east", "join "+c.requireCLI("token join pop east"))
-	c.enrollNode(c.backbone, "pop", "west", "join "+c.requireCLI("token join pop west"))
+	c.enrollNode(c.backbone, "pop", "west", "join --metrics-listen 192.0.2.11:7491 "+c.requireCLI("token join pop west"))
 	c.startEdge("red-2")
 	client := c.startEdge("red-3")
 	c.requireCLI("status --wait")
@@ -26,5 +26,7 @@ func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 
 	c.backbone.requireScript("for i in 1 11; do ip address add 192.0.2.$i/24 dev underlay; ip address delete 192.0.2.$((i+1))/24 dev underlay; done")
 	client.waitForReply("10.2.0.1")
-	assert.Contains(t, c.requireCLI("status --wait"), "2 of 3 report")
+	status := c.requireCLI("status --wait")
+	assert.Contains(t, status, "2 of 3 report")
+	assert.NotContains(t, status, "no PoP reports")
 }
