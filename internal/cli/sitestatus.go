@@ -21,7 +21,7 @@ func newSiteStatusCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Search, "search", "", "an address inside the site, or part of its name, tenant, state, PoPs or prefixes")
 	command.Flags().Uint32Var(&request.Limit, "limit", 100, "number of sites to list, up to 10000")
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
-		request.Sites = call.arguments
+		request.Sites, request.OmitMeasurements = call.arguments, len(call.arguments) == 0 && call.format == formatTable
 		response, err := client.Call(ctx, call.Network.ListSiteStatuses, request)
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -10,12 +9,12 @@ import (
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/api/vasterline/history/v1/historyv1connect"
+	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/incident"
 	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/ctxtime"
-	"vasterline.dev/vasterline/internal/transport"
 )
 
 const historyPullInterval = time.Second
@@ -56,15 +55,8 @@ func (r *Replica) replicateHistory(ctx context.Context) {
 
 // pullHistory returns when peer is removed or its addresses change.
 func (r *Replica) pullHistory(ctx context.Context, peer store.Member) {
-	connections := &http.Transport{
-		Protocols: &http.Protocols{},
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			return r.endpoint.Dial(ctx, transport.ProtocolAPI, peer.ID, peer.Addresses)
-		},
-	}
-	connections.Protocols.SetUnencryptedHTTP2(true)
-	defer connections.CloseIdleConnections()
-	client := historyv1connect.NewHistoryServiceClient(&http.Client{Transport: connections}, "http://replica")
+	defer r.replicaTransport.CloseIdleConnections()
+	client := historyv1connect.NewHistoryServiceClient(&http.Client{Transport: r.replicaTransport}, "http://"+apiserver.FormatReplicaHost(peer.ID))
 	isPeer := func(member store.Member) bool {
 		return member.ID == peer.ID && slices.Equal(member.Addresses, peer.Addresses)
 	}

@@ -14,7 +14,6 @@ import (
 	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
 	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/network"
-	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/dashboard"
 	"vasterline.dev/vasterline/internal/transport"
 )
@@ -29,16 +28,14 @@ const (
 func (r *Replica) serveAPI(ctx context.Context) error {
 	networkHandler := r.newInternalHandler()
 	publicHandler := apiserver.NewHandler(apiserver.Options{
-		Store:          r.store,
-		Machine:        r.machine,
-		Authority:      r.options.Credentials.Authority(),
-		RootSigner:     apiserver.NewRootSigner(r.options.Credentials),
-		NetworkHandler: networkHandler,
-		ListSoftware:   r.listSoftware,
-		DialLeader: func(ctx context.Context, leader store.Member) (net.Conn, error) {
-			return r.endpoint.Dial(ctx, transport.ProtocolAPI, leader.ID, leader.Addresses)
-		},
-		Registerer: r.options.Registerer,
+		Store:            r.store,
+		Machine:          r.machine,
+		Authority:        r.options.Credentials.Authority(),
+		RootSigner:       apiserver.NewRootSigner(r.options.Credentials),
+		NetworkHandler:   networkHandler,
+		ListSoftware:     r.listSoftware,
+		ReplicaTransport: r.replicaTransport,
+		Registerer:       r.options.Registerer,
 	})
 	tlsConfig := r.options.Credentials.NewAPIServerTLS()
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
@@ -64,7 +61,20 @@ func (r *Replica) newInternalHandler() http.Handler {
 
 func (r *Replica) getNetworkSources() network.Sources {
 	tracer := network.Tracer{GetState: r.machine.State, RequestTrace: r.publisher.RequestTrace}
-	return network.Sources{Tracer: tracer, Planner: r.planner, Monitor: &r.Monitor, History: r.history}
+	return network.Sources{Tracer: tracer, Planner: r.planner, Monitor: &r.Monitor, History: r.history, ListReplicaFaults: r.listReplicaFaults}
+}
+
+func (r *Replica) listReplicaFaults() (faults []string) {
+	for _, member := range r.store.Status().Members {
+		switch {
+		case member.IsLearner:
+		case !member.IsReachable:
+			faults = append(faults, "replica "+member.Name+" is unreachable")
+		case member.IsRecovering:
+			faults = append(faults, "replica "+member.Name+" is recovering its log")
+		}
+	}
+	return faults
 }
 
 // serveHTTP requires a listener whose connections are encrypted.

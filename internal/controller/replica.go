@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/history"
 	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
@@ -53,6 +55,8 @@ type Replica struct {
 	publisher    *publisher.Publisher
 	endpoint     *transport.Endpoint
 	apiListeners apiListeners
+	// replicaTransport is shared, so the history's pulls keep a connection open for forwarded requests.
+	replicaTransport *http.Transport
 }
 
 // New binds the replica's sockets and loads its data directory. Run releases them.
@@ -115,6 +119,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 func (r *Replica) Run(ctx context.Context) error {
 	// The store needs the endpoint to hand over its leadership after ctx has ended.
 	defer r.endpoint.Close()
+	r.replicaTransport = apiserver.NewReplicaTransport(r.endpoint, r.store.Members)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.store.Run(ctx) })
 	group.Go(func() error { return r.publisher.Serve(ctx, r.endpoint.Listen(transport.ProtocolPoP)) })

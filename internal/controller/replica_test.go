@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,44 @@ func TestEveryReplicaServesNetworkStatus(t *testing.T) {
 			status, err := client.Call(t.Context(), pinned.Network.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{})
 			return err == nil && status.PopCount == 1
 		}, time.Minute, 20*time.Millisecond)
+	}
+}
+
+func TestStoppedReplicaDegradesTheOverallState(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	admin := cluster.NewClient()
+	waitForHealth := func(state vasterlinev1.NetworkHealth_State, causes ...string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			status, err := client.Call(t.Context(), admin.Network.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{})
+			require.NoError(collect, err)
+			assert.EqualExportedValues(collect, &vasterlinev1.NetworkHealth{State: state, Causes: causes}, status.Health)
+		}, time.Minute, 20*time.Millisecond)
+	}
+	cluster.Replicas[2].Stop()
+	waitForHealth(vasterlinev1.NetworkHealth_DEGRADED, "replica c2 is unreachable")
+	cluster.Replicas[2].Start()
+	waitForHealth(vasterlinev1.NetworkHealth_HEALTHY)
+}
+
+func TestNoReplicaForwardsAnAnswerToADeletedToken(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), controllertest.StartCluster(t, 3)
+	admin := cluster.NewClient()
+	for _, replica := range slices.Repeat(cluster.Replicas, 10) {
+		created, err := client.Call(ctx, admin.Access.CreateTokens, &vasterlinev1.CreateTokensRequest{
+			Tokens: []*vasterlinev1.Token{{Name: "viewer", Role: vasterlinev1.Token_READ_ONLY}},
+		})
+		require.NoError(t, err)
+		options := cluster.Profile
+		options.Token, options.Endpoints = created.Secrets[0], []string{replica.Config.APIAdvertise}
+		viewer := controllertest.NewClient(t, options)
+		_, err = client.Call(ctx, viewer.Network.ListEvents, &vasterlinev1.ListEventsRequest{})
+		require.NoError(t, err)
+		_, err = client.Call(ctx, admin.Access.DeleteToken, &vasterlinev1.DeleteTokenRequest{Name: "viewer"})
+		require.NoError(t, err)
+		_, err = client.Call(ctx, viewer.Network.ListEvents, &vasterlinev1.ListEventsRequest{})
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	}
 }
 

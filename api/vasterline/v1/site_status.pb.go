@@ -145,9 +145,11 @@ type ListSiteStatusesRequest struct {
 	// An IP address inside one of the site's prefixes, or else part of its name, tenant, state, PoPs or prefixes.
 	Search string `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
 	// 0 means 10,000, which is the maximum.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Leaves out classes, and the PoP, loss, round trip and jitter of uplinks, which are most of a large response.
+	OmitMeasurements bool `protobuf:"varint,6,opt,name=omit_measurements,json=omitMeasurements,proto3" json:"omit_measurements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListSiteStatusesRequest) Reset() {
@@ -213,6 +215,13 @@ func (x *ListSiteStatusesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListSiteStatusesRequest) GetOmitMeasurements() bool {
+	if x != nil {
+		return x.OmitMeasurements
+	}
+	return false
 }
 
 type ListSiteStatusesResponse struct {
@@ -634,13 +643,14 @@ var File_vasterline_v1_site_status_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_site_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1fvasterline/v1/site_status.proto\x12\rvasterline.v1\"\x87\x01\n" +
+	"\x1fvasterline/v1/site_status.proto\x12\rvasterline.v1\"\xb4\x01\n" +
 	"\x17ListSiteStatusesRequest\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\tR\x05sites\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03pop\x18\x03 \x01(\tR\x03pop\x12\x16\n" +
 	"\x06search\x18\x04 \x01(\tR\x06search\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"l\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12+\n" +
+	"\x11omit_measurements\x18\x06 \x01(\bR\x10omitMeasurements\"l\n" +
 	"\x18ListSiteStatusesResponse\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.vasterline.v1.SiteStatusR\x05sites\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\rR\n" +

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,57 +9,86 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/network"
 	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/transport"
 )
 
-// newLeaderProxy serves routes and measurements, which only the leader has, on every replica.
-func (s *server) newLeaderProxy() http.Handler {
-	// The host name keeps one pool of connections for each replica.
-	formatHost := func(nodeID uint64) string { return fmt.Sprintf("replica-%d:80", nodeID) }
+// FormatReplicaHost returns the host by which NewReplicaTransport reaches the replica with nodeID.
+func FormatReplicaHost(nodeID uint64) string { return fmt.Sprintf("replica-%d:80", nodeID) }
+
+// NewReplicaTransport speaks unencrypted HTTP/2 to other replicas, over authenticated connections.
+func NewReplicaTransport(endpoint *transport.Endpoint, listMembers func() []store.Member) *http.Transport {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	proxy := &httputil.ReverseProxy{
-		Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL.Scheme, request.Out.URL.Host = "http", formatHost(s.Store.Status().LeaderID)
-		},
-		Transport: &http.Transport{
-			Protocols:          &protocols,
-			DisableCompression: true,
-			DialContext: func(ctx context.Context, _, host string) (net.Conn, error) {
-				leader := s.findMember(func(member store.Member) bool { return formatHost(member.ID) == host })
-				if leader.ID == 0 {
-					return nil, errors.New("no leader is known")
+	return &http.Transport{
+		Protocols:          &protocols,
+		DisableCompression: true,
+		DialContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+			for _, member := range listMembers() {
+				if FormatReplicaHost(member.ID) == host {
+					return endpoint.Dial(ctx, transport.ProtocolAPI, member.ID, member.Addresses)
 				}
-				return s.DialLeader(ctx, leader)
-			},
-		},
-		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
-			writeError(writer, request, connect.NewError(connect.CodeUnavailable, fmt.Errorf("forward the request to the leader: %w", err)))
+			}
+			return nil, errors.New("the replica is unknown")
 		},
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		roles := operatorRoles
-		if slices.Contains(network.TenantProcedures, request.URL.Path) {
-			roles = readerRoles
-		}
-		_, token, err := s.readState(request.Context(), roles)
+}
+
+// serveNetwork serves routes and measurements, which only the leader has, on every replica.
+func (s *server) serveNetwork(writer http.ResponseWriter, request *http.Request) {
+	roles := operatorRoles
+	if slices.Contains(network.TenantProcedures, request.URL.Path) {
+		roles = readerRoles
+	}
+	isLeader, readState := s.Store.Status().State == store.StateLeader, s.readLocalState
+	if isLeader {
+		readState = s.readState
+	}
+	_, token, err := readState(request.Context(), roles)
+	if err != nil {
+		writeError(writer, request, err)
+		return
+	}
+	if token.Role == vasterlinev1.Token_TENANT {
+		request = request.Clone(request.Context())
+		request.URL.Path, request.URL.RawPath = network.FormatTenantPrefix(token.Tenant)+request.URL.Path, ""
+	}
+	if isLeader {
+		s.NetworkHandler.ServeHTTP(writer, request)
+	} else {
+		s.forwardToLeader(writer, request, roles)
+	}
+}
+
+// forwardToLeader withholds the response until a read barrier has confirmed the caller's token. The
+// two run concurrently, because each takes a round trip to the leader.
+func (s *server) forwardToLeader(writer http.ResponseWriter, request *http.Request, roles roleSet) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	confirmToken := sync.OnceValue(func() error {
+		_, _, err := s.readState(ctx, roles)
 		if err != nil {
-			writeError(writer, request, err)
-			return
+			cancel()
 		}
-		if token.Role == vasterlinev1.Token_TENANT {
-			request = request.Clone(request.Context())
-			request.URL.Path, request.URL.RawPath = network.FormatTenantPrefix(token.Tenant)+request.URL.Path, ""
-		}
-		if s.Store.Status().State == store.StateLeader {
-			s.NetworkHandler.ServeHTTP(writer, request)
-		} else {
-			proxy.ServeHTTP(writer, request)
-		}
+		return err
 	})
+	go func() { _ = confirmToken() }() // Both handlers below read the result.
+	proxy := httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", FormatReplicaHost(s.Store.Status().LeaderID)
+		},
+		Transport:      s.ReplicaTransport,
+		ModifyResponse: func(*http.Response) error { return confirmToken() },
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
+			err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("forward the request to the leader: %w", err))
+			writeError(writer, request, cmp.Or(confirmToken(), err))
+		},
+	}
+	proxy.ServeHTTP(writer, request.WithContext(ctx))
 }

@@ -4,7 +4,6 @@ package apiserver
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -32,10 +31,9 @@ type Options struct {
 	ListSoftware func() []*vasterlinev1.NodeSoftware
 	// NetworkHandler serves NetworkService while this replica leads.
 	NetworkHandler http.Handler
-	// DialLeader connects to the NetworkHandler of another replica, which speaks unencrypted
-	// HTTP/2 over an authenticated connection.
-	DialLeader func(context.Context, store.Member) (net.Conn, error)
-	Registerer prometheus.Registerer
+	// ReplicaTransport reaches the NetworkHandler of another replica.
+	ReplicaTransport http.RoundTripper
+	Registerer       prometheus.Registerer
 }
 
 // server implements every service but NetworkService.
@@ -54,14 +52,14 @@ func NewHandler(options Options) http.Handler {
 		Help: "API requests that were refused before decoding, by result code.",
 	}, []string{"code"})
 	s.refusals.WithLabelValues(connect.CodeUnavailable.String())
-	interceptors, leaderProxy := connect.WithInterceptors(newUnaryInterceptor(options.Registerer)), s.newLeaderProxy()
+	interceptors := connect.WithInterceptors(newUnaryInterceptor(options.Registerer))
 	newServices := func(limits tierLimits) *tier {
 		mux, encodings := http.NewServeMux(), withEncodings(limits)
 		mux.Handle(vasterlinev1connect.NewConfigServiceHandler(s, encodings, interceptors))
 		mux.Handle(vasterlinev1connect.NewAccessServiceHandler(s, encodings, interceptors))
 		mux.Handle(vasterlinev1connect.NewClusterServiceHandler(s, encodings, interceptors))
 		mux.Handle(vasterlinev1connect.NewJoinServiceHandler(s, encodings, interceptors))
-		mux.Handle("/"+vasterlinev1connect.NetworkServiceName+"/", leaderProxy)
+		mux.HandleFunc("/"+vasterlinev1connect.NetworkServiceName+"/", s.serveNetwork)
 		return newTier(limits, mux)
 	}
 	s.adminTier, s.nonAdminTier = newServices(adminLimits), newServices(nonAdminLimits)

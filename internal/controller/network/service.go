@@ -22,6 +22,8 @@ type Sources struct {
 	Planner *planner.Planner
 	Monitor *monitor.Monitor
 	History *history.Store
+	// ListReplicaFaults describes the replicas that cannot vote now. It may be nil.
+	ListReplicaFaults func() []string
 }
 
 type service Sources
@@ -40,7 +42,19 @@ func (s service) GetNetworkStatus(_ context.Context, request *connect.Request[va
 	if observation := s.Monitor.GetObservation(); observation != nil {
 		response.Msg.Health, response.Msg.SiteCounts = observation.Health, observation.SiteCounts
 	}
+	if s.ListReplicaFaults != nil {
+		response.Msg.Health = appendCauses(response.Msg.Health, s.ListReplicaFaults())
+	}
 	return response, nil
+}
+
+// appendCauses returns a copy, because requests share health.
+func appendCauses(health *vasterlinev1.NetworkHealth, causes []string) *vasterlinev1.NetworkHealth {
+	result := &vasterlinev1.NetworkHealth{State: health.State, Causes: slices.Concat(health.Causes, causes)}
+	if len(causes) > 0 && health.State == vasterlinev1.NetworkHealth_HEALTHY {
+		result.State = vasterlinev1.NetworkHealth_DEGRADED
+	}
+	return result
 }
 
 func (s service) ListPaths(_ context.Context, request *connect.Request[vasterlinev1.ListPathsRequest],

@@ -98,9 +98,20 @@ func (s service) ListSiteStatuses(ctx context.Context, request *connect.Request[
 	})
 	response, builder := &vasterlinev1.ListSiteStatusesResponse{MatchCount: uint32(len(matches))}, observation.NewStatusBuilder()
 	for _, match := range matches[:min(len(matches), int(cmp.Or(request.Msg.Limit, maxSiteStatuses)), maxSiteStatuses)] {
-		response.Sites = append(response.Sites, builder.BuildStatus(match.Site))
+		status := builder.BuildStatus(match.Site)
+		if request.Msg.OmitMeasurements {
+			removeMeasurements(status)
+		}
+		response.Sites = append(response.Sites, status)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func removeMeasurements(status *vasterlinev1.SiteStatus) {
+	status.Classes = nil
+	for _, uplink := range status.Uplinks {
+		uplink.Pop, uplink.LossRatio, uplink.RoundTripMs, uplink.JitterMs = "", 0, 0, 0
+	}
 }
 
 // newSearch returns a function that is negative for a site that does not match, and higher for a better match.
