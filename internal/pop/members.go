@@ -18,6 +18,8 @@ const (
 	// acknowledgement cannot announce over 25.5 s.
 	standbyProbeInterval = 25 * time.Second
 	siblingProbeInterval = 250 * time.Millisecond
+	// siteWatchInterval fits three times into member.WarmUpDuration.
+	siteWatchInterval = 2 * time.Second
 	// maxUnverifiedTime bounds how long messages take a link that nothing confirms.
 	maxUnverifiedTime = time.Second
 	// handoverDuration lets a member that has become designated measure its paths before it reports them.
@@ -40,6 +42,7 @@ type self struct {
 	designatedReachable atomic.Pointer[wire.PoPSet]
 
 	routersListedAt time.Duration
+	watchesSentAt   time.Duration
 	packetRate      rateMeter
 	announced       announcement
 	// pendingAnnouncementCount is how often announced has yet to be sent.
@@ -91,6 +94,25 @@ func (n *Node) updateMemberStatus() {
 	}
 	n.announceToPoPs(config)
 	n.announceRouters(now)
+	n.sendSiteWatches(now)
+}
+
+// sendSiteWatches lets a standby learn which sites to avoid at which PoP before it gets their packets.
+func (n *Node) sendSiteWatches(now time.Duration) {
+	view, w := n.siblings.members.GetView(), n.workers[0]
+	if now-n.self.watchesSentAt < siteWatchInterval || view.IsStandby(n.self.Index) {
+		return
+	}
+	n.self.watchesSentAt = now
+	for sibling := range n.siblings.allLinks {
+		if view.IsStandby(sibling.index) {
+			w.submitTask(func() {
+				for _, watch := range n.tracker.ListFaultySites(now) {
+					w.sendDirectMessage(sibling.peer, watch, nil)
+				}
+			})
+		}
+	}
 }
 
 // forgetMemberFailures acts on both ends of the links of a member that returns as a standby. Its failures

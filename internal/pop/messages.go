@@ -163,5 +163,11 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
 		return w.handleRouterList(sender, list)
 	}
+	if watch, _, ok := wire.ParseMessage[wire.SiteWatch](encoded); ok {
+		if w.config.policy.Site(watch.Site) != nil {
+			w.node.tracker.WatchSite(w.Now(), watch)
+		}
+		return drop.None
+	}
 	return w.handleConfigMessage(sender, wire.SegmentList{}, encoded)
 }

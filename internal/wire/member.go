@@ -88,6 +88,7 @@ const (
 	MessageRouterList
 	MessageRouterPacket
 	MessageLoadsPart
+	MessageSiteWatch
 )
 
 // LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
@@ -108,6 +109,15 @@ type MemberNotice struct {
 	PoP      PoPID
 	Eligible MemberSet
 }
+
+// SiteWatch asks a standby member of the sender's PoP to probe the link from Egress to Site.
+type SiteWatch struct {
+	Egress PoPID
+	Site   SiteID
+}
+
+// Type implements Message.
+func (SiteWatch) Type() MessageType { return MessageSiteWatch }
 
 // RouterList precedes the IDs of sites whose WireGuard routers are attached to the sender, between members of a PoP.
 type RouterList struct{}

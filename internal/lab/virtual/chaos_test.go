@@ -119,3 +119,14 @@ sites: {count: 15, tenants: 1}
 traffic: [{class: voice, pairs: all_pops, packets_per_second: 10}]
 events: [{at: 1s, action: set_member, pop: iad, member: 1, down: true}]`)
 }
+
+func TestReturningMemberKnowsWhichSitesToAvoid(t *testing.T) {
+	playScenarioText(t, `
+duration: 13s
+underlay: {pops: 4, members: {lhr: 2}}
+sites: {count: 24, tenants: 1}
+traffic: [{class: voice, flows: 12, from: lhr, to: sin, packets_per_second: 50}]
+events:
+- {at: 1s, action: set_access, pop: sin, down: true}
+- {at: 1.2s, for: 0.5s, action: kill, pop: lhr, member: 0}`)
+}

@@ -84,3 +84,25 @@ func (t *Tracker) GradeSite(now time.Duration, egress wire.PoPID, site wire.Site
 	}
 	return grade
 }
+
+// ListFaultySites returns the links to sites that traffic needs and avoids.
+func (t *Tracker) ListFaultySites(now time.Duration) (watches []wire.SiteWatch) {
+	for index := range t.sites {
+		for key, site := range t.sites[index].getTargets() {
+			if site.Grade().Fault != health.NoFault && site.isNeeded(now) {
+				watches = append(watches, wire.SiteWatch{Egress: key.egress, Site: key.site})
+			}
+		}
+	}
+	return watches
+}
+
+// WatchSite probes a link to a site as if traffic needed it.
+func (t *Tracker) WatchSite(now time.Duration, watch wire.SiteWatch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	site := t.getSiteTarget(now, siteKey{watch.Site, watch.Egress})
+	site.neededAt.Store(int64(now))
+	site.unansweredCount = max(site.unansweredCount, 1) // Poll skips a healthy target that awaits no reply.
+	t.addPending(site)
+}

@@ -1,0 +1,48 @@
+# What random faults showed about members
+
+## Problem
+
+The first 100 random scenarios with members (seeds 8001 to 8100, commit 2d45687) kept every safety promise, but 29 broke recovery or stretch.
+Most had one cause in common: a PoP's state is spread over links that nobody uses until the moment when they matter.
+
+## A member's failure counted against its PoP
+
+One link stands for a whole PoP, and it has its own flap count. If that member had failed within the last minute, the first failure of the PoP looked
+like a second one and was held down for 15 s. Calls then avoided a healthy primary PoP. That was 14 of the 23 stretch failures.
+
+| Option | Result |
+| --- | --- |
+| Forget the flaps when a member restarts | Already built. It missed a member that was only cut off, and that member's own view of everyone else. |
+| One hold-down per PoP instead of per link | Not built: edges and PoPs would both need a second health record beside that of each link. |
+| A member that was isolated goes on standby, and both ends forget a standby's flaps | Kept. All 14 seeds pass. |
+
+The standby made a restart of the whole PoP worse at first: the member that ended it first got all traffic, and gave it back moments later. Members
+that start together now skip it.
+
+## Route probes vanished at a failed member
+
+A route probe goes to one member of each PoP, and asks for no acknowledgement on its hop. If no packet takes that link, it is probed only every 25 s. A member
+that loses all providers but keeps the LAN is not reported by its siblings either. Probes to it then failed the planned route, each backup and each detour in turn, 1.6 s apart,
+while the packets on those routes all arrived. I first took the resulting loss for a side effect of the change above, which had only shifted the random stream.
+
+| Option | Result |
+| --- | --- |
+| Siblings also report a member on standby | Not built: it misses a member that has lost only some PoPs. |
+| The probe follows the packet's member | Not built: retries and replies have no packet to follow. |
+| Probe after any datagram without an acknowledgement request | Rejected: acknowledgements are such datagrams, so the idle probe rate would about triple on those links. |
+| Probe a link that carries a routed message and has been unconfirmed for 1 s | Kept. An idle backbone sends nothing more. |
+
+## A returning member knew nothing
+
+A member takes its sites back 7 s after its start, when the network counts as stable. It had not received the notices that its siblings had, so it sent calls to
+a PoP that had lost their site: 9 packets of a call, and 1.4% of all voice in the test. Starting every site as unconfirmed would instead send calls to the secondary
+PoP for a round trip. A list from each egress would go stale, because nothing probes a site that no traffic needs. Active members now name the sites that they avoid, and the standby probes them.
+
+## The return of a large PoP
+
+With 120 PoPs, a lab on 32 cores survived the death of its largest PoP, and collapsed for 20 s when its four members returned. So did one with two uplinks per site.
+Each edge retried each path of each dead member once a second, and so opened all sessions within a quarter of a second.
+
+A profile with 30 PoPs and 2,200 sites showed about 5 CPU-seconds in the first two seconds, of which X25519 was a third. A faster implementation or a cached static key
+agreement would therefore save little. A limit on the responder's rate would delay sites with calls as much as idle ones. Instead, an edge without calls leaves a dead standby to its
+scheduled probes, as long as the active PoP is healthy. That spreads most handshakes over 5 s, which the 7 s of standby already allow for.
