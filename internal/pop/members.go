@@ -280,7 +280,7 @@ func selectNextLink(next *neighbor, header wire.RouteHeader) *memberLink {
 // reportEgressMember tells the ingress of header if it has sealed the payload for a member that it should avoid.
 func (w *worker) reportEgressMember(header wire.RouteHeader, next *neighbor) {
 	egress, eligible := header.Egress(), next.members.GetView().Eligible
-	if egress.PoP == next.id && !eligible.Contains(egress.Index) && header.Kind() == wire.PayloadPacket &&
+	if egress.PoP == next.id && !eligible.Contains(egress.Index) && allowsReply(header) &&
 		w.isNoticeDue(noticeMembers, header.Ingress().Pack(), uint32(next.id)) {
 		w.notifyIngress(header, wire.MemberNotice{PoP: next.id, Eligible: eligible})
 	}
