@@ -38,6 +38,8 @@ var degradations = []degradation{
 	{"provider_2", "providers: PROVIDER, loss_percent: 2", "", voice},
 	{"provider_3", "providers: PROVIDER, loss_percent: 3", "", voice},
 	{"provider_4_burst_4", "providers: PROVIDER, loss_percent: 4, loss_burst: 4", "", voice},
+	{"provider_10_burst_4", "providers: PROVIDER, loss_percent: 10, loss_burst: 4", "", voice},
+	{"provider_corrupt_5", "providers: PROVIDER, corrupt_percent: 5, duplicate_percent: 50", "", voice},
 	{"provider_4_background", "providers: PROVIDER, loss_percent: 4", "loss_percent: 0.3", voice},
 	{"provider_4_beside_0.5", "loss_percent: 0.5; providers: PROVIDER, loss_percent: 4", "", voice},
 	{"provider_4_sparse", "providers: PROVIDER, loss_percent: 4", "", sparse},
@@ -65,7 +67,10 @@ func (d degradation) measureReactions(t *testing.T, options backboneOptions, cal
 		flows := b.startRandomCalls(d.kind, callCount)
 		before = b.observeReaction(flows)
 		undo := b.degradePaths(flows[0], d.keys)
-		during = b.observeReaction(flows)
+		if *reactionFaultDuration == 0 {
+			during = b.observeReaction(flows)
+		}
+		time.Sleep(*reactionFaultDuration)
 		undo()
 		after = b.observeReaction(flows)
 	})

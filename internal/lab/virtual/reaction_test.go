@@ -161,7 +161,10 @@ var (
 	reactionSeeds     = flag.Int64("reaction-seeds", 0, "number of seeds for TestReactionStatistics")
 	reactionFirstSeed = flag.Int64("reaction-first-seed", 0, "first seed for TestReactionStatistics")
 	reactionPoPs      = flag.Int("reaction-pops", 8, "number of PoPs, and of calls, for TestReactionStatistics")
+	reactionMembers   = flag.Int("reaction-members", 1, "members per PoP for TestReactionStatistics")
 	reactionPaths     = flag.String("reaction-paths", "", "paths file for TestReactionStatistics")
+
+	reactionFaultDuration = flag.Duration("reaction-fault-duration", 0, "if set, TestReactionStatistics ends each fault after this time, and measures only the return")
 )
 
 // TestReactionStatistics prints the median and the maximum of each figure over many seeds.
@@ -176,7 +179,7 @@ func TestReactionStatistics(t *testing.T) {
 			for seed := *reactionFirstSeed; seed < *reactionFirstSeed+*reactionSeeds; seed++ {
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 					t.Parallel()
-					options := backboneOptions{seed: seed, pathsFile: *reactionPaths}
+					options := backboneOptions{seed: seed, pathsFile: *reactionPaths, memberCounts: map[string]int{"default": *reactionMembers}}
 					if options.pathsFile == "" {
 						options.popCount = *reactionPoPs
 					}
