@@ -116,6 +116,7 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		controlAgent := agent.New(agent.Options{
 			Node: forwarder, TraceFlow: forwarder.TraceFlow, Enrollment: enrollment, Credentials: credentials, Dial: endpoint.Dial, Logger: p.logger,
 			DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory, IsRefusedAsCopy: forwarder.IsRefusedAsCopy,
+			ReceiveHandshake: forwarder.ReceiveHandshake,
 		})
 		p.registry.MustRegister(endpoint, forwarder, controlAgent, forwarder.SpreadConfig(controlAgent, credentials.Verifier()))
 		p.siteRegistry.MustRegister(siteCollector(forwarder.CollectSiteMetrics))

@@ -30,6 +30,7 @@ type Measurement struct {
 	// IsHeard means that the opposite path delivers, with InboundRawDelay.
 	IsHeard         bool
 	InboundRawDelay wire.Timestamp
+	IsInboundLossy  bool
 	// SentBytes and ReceivedBytes are cumulative and include IP and UDP headers.
 	SentBytes, ReceivedBytes uint64
 }
@@ -62,6 +63,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			InboundCounts:   newLossCounts(current.inbound.ack),
 			IsHeard:         current.isStillHeard(now),
 			InboundRawDelay: current.inbound.getRawDelay(),
+			IsInboundLossy:  current.inbound.loss.isLossy,
 			SentBytes:       current.sentBytes,
 			ReceivedBytes:   current.receivedBytes,
 		})

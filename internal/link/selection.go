@@ -51,10 +51,13 @@ func (s Selection) IsUnresponsive() bool { return s&selectionUnresponsive != 0 }
 // IsProbeOverdue reports whether the peer's scheduled probes are overdue on at least two paths that are not down.
 func (s Selection) IsProbeOverdue() bool { return s&selectionProbeOverdue != 0 }
 
+// GetBestProviders returns the providers whose paths are in State.
+func (s Selection) GetBestProviders() ProviderSet { return ProviderSet(s) }
+
 // SelectProvider returns preferred, unless another path has a better state. Otherwise it returns
 // the best provider for copy 0 of a packet, and another one for copy 1.
 func (s Selection) SelectProvider(preferred wire.ProviderID, copyNumber uint8) wire.ProviderID {
-	if ProviderSet(s).Contains(preferred) {
+	if s.GetBestProviders().Contains(preferred) {
 		return preferred
 	}
 	if copyNumber == 0 {

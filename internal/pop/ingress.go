@@ -21,6 +21,8 @@ type classifiedPacket struct {
 	entry *flowEntry
 	// copyNumber is 1 if the edge has sent the first copy to another machine.
 	copyNumber uint8
+	// plannedCopy is the copy of a two-copy class whose route the packet takes. Only copies within one PoP share its routes.
+	plannedCopy uint8
 	// avoidedPoP is the PoP that got the first copy of a hedged packet, or 0.
 	avoidedPoP wire.PoPID
 }
@@ -140,6 +142,11 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 // sendCopy seals one copy of packet for the egress and sends it along segments. An egress without
 // routes is this PoP.
 func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNumber uint8, packet *classifiedPacket) drop.Reason {
+	return w.sendCopyOnProvider(egress, segments, wire.AnyProvider, copyNumber, packet)
+}
+
+// sendCopyOnProvider is sendCopy with the provider of beginRouted.
+func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentList, provider wire.ProviderID, copyNumber uint8, packet *classifiedPacket) drop.Reason {
 	if egress.aggregate == nil {
 		destination := w.node.sites.find(packet.destination.ID)
 		destination.recordIngress(w.node.id)
@@ -162,7 +169,7 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 
 		EgressMember: recipient.index,
 	}
-	header, payload, reason := w.beginRouted(&stamp, wire.DestinationSize+packet.Size()+wire.TagSize)
+	header, payload, reason := w.beginRouted(&stamp, provider, wire.DestinationSize+packet.Size()+wire.TagSize)
 	if header != nil {
 		binary.BigEndian.PutUint32(payload, uint32(packet.source))
 		binary.BigEndian.PutUint32(payload[4:], uint32(packet.destination.ID))
@@ -173,8 +180,8 @@ func (w *worker) sendCopy(egress egressChoice, segments wire.SegmentList, copyNu
 }
 
 // beginRouted starts a record with stamp on the first hop of its list. header is nil if that hop
-// leads to no known PoP, or is too full for bulk.
-func (w *worker) beginRouted(stamp *wire.Stamp, payloadSize int) (header wire.RouteHeader, payload []byte, reason drop.Reason) {
+// leads to no known PoP, or is too full for bulk. A provider other than wire.AnyProvider overrides the link's choice.
+func (w *worker) beginRouted(stamp *wire.Stamp, provider wire.ProviderID, payloadSize int) (header wire.RouteHeader, payload []byte, reason drop.Reason) {
 	var buffer [wire.MaxRouteHeaderSize]byte
 	stamp.IngressMember = w.node.self.Index
 	encoded := stamp.Encode(buffer[:])
@@ -183,6 +190,9 @@ func (w *worker) beginRouted(stamp *wire.Stamp, payloadSize int) (header wire.Ro
 		return nil, nil, drop.UnknownPoP
 	}
 	hop := w.selectHop(next, encoded)
+	if provider != wire.AnyProvider {
+		hop.Provider = provider
+	}
 	if !w.admitsPacket(next, encoded, hop) {
 		return nil, nil, drop.UtilizationLimit
 	}

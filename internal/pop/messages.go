@@ -137,7 +137,7 @@ func (w *worker) sealMessage(stamp *wire.Stamp, message wire.Message, data ...by
 		return
 	}
 	w.scratch = append(wire.AppendMessage(w.scratch[:0], message), data...)
-	if header, payload, _ := w.beginRouted(stamp, len(w.scratch)+wire.TagSize); header != nil {
+	if header, payload, _ := w.beginRouted(stamp, wire.AnyProvider, len(w.scratch)+wire.TagSize); header != nil {
 		copy(payload, w.scratch)
 		w.EndSealedRecord(keys)
 	}

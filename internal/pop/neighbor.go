@@ -43,7 +43,8 @@ type memberLink struct {
 	// loads is for a member of this PoP.
 	loads receivedLoads
 	// relayedResponse is the last handshake response that was sent on untested routes.
-	relayedResponse atomic.Pointer[string]
+	relayedResponse  atomic.Pointer[string]
+	pendingHandshake pendingHandshake
 	// config is guarded by Node.configMutex.
 	config mesh.PeerConfig
 

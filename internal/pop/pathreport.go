@@ -1,6 +1,7 @@
 package pop
 
 import (
+	"slices"
 	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
@@ -90,9 +91,10 @@ func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, r
 // reportInboundPaths lists the working paths from the neighbor, which cannot report them itself.
 func (n *neighbor) reportInboundPaths(columns *controlv1.PathColumns) {
 	measurements, bootID := n.getLink().peer.AppendMeasurements(nil)
+	hasCleanPath := slices.ContainsFunc(measurements, func(path link.Measurement) bool { return path.IsHeard && !path.IsInboundLossy })
 	for _, path := range measurements {
-		if path.IsHeard {
-			// Nothing measures its loss or datagram size, so it is a last resort.
+		if path.IsHeard && (!path.IsInboundLossy || !hasCleanPath) {
+			// Nothing tests its loss or datagram size, so it is a last resort.
 			inbound := link.Measurement{Provider: path.Provider, RawDelay: path.InboundRawDelay, RoundTrip: path.RoundTrip}
 			n.appendPath(columns, bootID, controlv1.PathState_PATH_STATE_DEGRADED, inbound)
 		}

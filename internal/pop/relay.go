@@ -20,6 +20,9 @@ func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 		return
 	}
 	routes := slices.DeleteFunc(w.listControlRoutes(recipient.pop.id), func(segments wire.SegmentList) bool { return segments.Len() == 2 })
+	if len(routes) == 0 || !w.node.hasReachableNeighbor() { // A startup route is untested.
+		w.node.queueHandshake(recipient, datagram)
+	}
 	if len(routes) == 0 && wire.ParseDatagramType(datagram) == wire.DatagramResponse {
 		w.SendResponse(peer, datagram)
 		maxCount := maxResponseRelays
@@ -30,7 +33,7 @@ func (w *worker) RelayDatagram(peer *mesh.Peer, datagram []byte) {
 	}
 	for _, segments := range routes {
 		stamp := wire.Stamp{Segments: segments, Kind: wire.PayloadDatagram, Service: wire.ServiceExpedited, EgressMember: recipient.index}
-		if header, payload, _ := w.beginRouted(&stamp, len(datagram)); header != nil {
+		if header, payload, _ := w.beginRouted(&stamp, wire.AnyProvider, len(datagram)); header != nil {
 			copy(payload, datagram)
 			w.EndRecord()
 		}
@@ -55,7 +58,7 @@ func (w *worker) listUntestedRoutes(recipient *neighbor, maxCount int) (routes [
 // appendStartupRoute adds a route to pop for a node that has just started and knows of no working path.
 func (w *worker) appendStartupRoute(routes []wire.SegmentList, pop wire.PoPID) []wire.SegmentList {
 	first := w.node.mesh.GetFirstNeighbor(w.Now())
-	if first == nil || len(w.node.backbone.Load().reachable) > 0 {
+	if first == nil || w.node.hasReachableNeighbor() {
 		return routes
 	}
 	if transit := first.Owner.(*memberLink).pop; transit.id != pop {

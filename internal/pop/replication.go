@@ -34,7 +34,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
 	hasSecond := packet.class.Copies > 1 && second.Target != nil
 	if hasSecond && packet.Tag.IsDivergent { // Another machine sends the other copy.
-		first, hasSecond = egress.extendRoute(chosen.Copies[packet.copyNumber]), false
+		first, hasSecond = egress.extendRoute(chosen.Copies[packet.plannedCopy]), false
 	}
 	if packet.avoidedPoP != 0 {
 		return w.sendProbedCopy(w.selectHedge(&first, chosen, packet), 1, packet)
@@ -146,23 +146,29 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 
 // sendOneWayCopies is the last resort of a packet without a working route. A link that returns no
 // acknowledgement may still deliver, so a copy goes to each PoP of the destination site behind such a link.
+// Nothing tells the ingress which providers work, so the others get copies too, within the limit on measurements.
 func (w *worker) sendOneWayCopies(first *copyRoute, packet *classifiedPacket) {
 	for _, id := range packet.destination.PoPs {
 		egress, ok := w.evaluateEgress(packet, id)
-		if !ok || egress.aggregate == nil || egress.site.Fault == health.ReportedDown {
+		if !ok || egress.aggregate == nil || egress.site.Fault == health.ReportedDown || egress.aggregate.egress.getGrade().Fault != health.TimedOut {
 			continue
 		}
-		direct := wire.NewSegmentList(w.node.id, id)
-		if egress.aggregate.egress.getGrade().Fault == health.TimedOut && direct != first.Segments.RemoveProviders() {
-			w.tagCopies(packet, first.egress, egress)
-			w.sendCopy(egress, direct, 1, packet)
+		direct, selection := wire.NewSegmentList(w.node.id, id), packet.selectEgressLink(egress.aggregate.egress, 1).peer.Selection()
+		for provider := range selection.GetBestProviders().All() {
+			isFirstDirectCopy := provider == selection.SelectProvider(wire.AnyProvider, 0) && direct != first.Segments.RemoveProviders()
+			if isFirstDirectCopy || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement) {
+				w.tagCopies(packet, first.egress, egress)
+				w.sendCopyOnProvider(egress, direct, provider, 1, packet)
+			}
 		}
 	}
 }
 
 // markSecondCopy notes that the edge has sent the first copy of packet to another machine.
 func (w *worker) markSecondCopy(source *attachedSite, packet *classifiedPacket, received wire.Treatment) {
-	packet.copyNumber = 1
+	if packet.copyNumber = 1; received&wire.StandbyTreatments == 0 {
+		packet.plannedCopy = 1
+	}
 	for _, id := range w.config.policy.Site(source.id).PoPs {
 		if received&wire.TreatmentHedged != 0 && id != w.node.id && packet.avoidedPoP == 0 {
 			packet.avoidedPoP = id

@@ -95,7 +95,7 @@ func (n *Node) BuildReport() *controlv1.Report {
 	report.CustomerPacketsPerSecond = n.reporter.measurePacketRate(now, n.countPackets())
 	n.describeEdges(config, report)
 	report.CopiedNodes, report.HandshakeFailures = n.getCopiedNodes(), n.listHandshakeFailures(config)
-	report.StrandedSites = n.listStrandedSites(config)
+	report.StrandedSites, report.Handshakes = n.listStrandedSites(config), n.takeHandshakes(config)
 	return report
 }
 

@@ -22,14 +22,18 @@ func (s *session) sendUpdates(ctx context.Context) error {
 		if err := s.sendPublication(s.getPublication(), confirmationID); err != nil {
 			return err
 		}
+		var err error
 		select {
 		case <-s.wake:
 		case command := <-s.commands:
-			if err := s.sendMessage(command); err != nil {
-				return err
-			}
+			err = s.sendMessage(command)
+		case datagram := <-s.handshakes:
+			err = s.sendMessage(&controlv1.ControllerMessage{Handshake: datagram})
 		case <-ctx.Done():
-			return ctx.Err()
+			err = ctx.Err()
+		}
+		if err != nil {
+			return err
 		}
 	}
 }

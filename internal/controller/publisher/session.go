@@ -52,6 +52,7 @@ type session struct {
 	subscriber atomic.Pointer[subscriber]
 	// commands passes the sender messages that need no subscription.
 	commands        chan *controlv1.ControllerMessage
+	handshakes      chan []byte
 	heldConfigs     chan *controlv1.SignedConfig
 	wasInterrupted  atomic.Bool
 	expectsSnapshot atomic.Bool
@@ -82,6 +83,7 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 		Publisher: p, conn: conn, nodeID: nodeID, pop: p.waitForPoP(ctx, nodeID), cancel: cancel,
 		wake: make(chan struct{}, 1), closed: ctx.Done(), certificate: transport.GetPeerCertificate(conn),
 		commands: make(chan *controlv1.ControllerMessage), heldConfigs: make(chan *controlv1.SignedConfig, 1),
+		handshakes: make(chan []byte, handshakeQueueSize),
 	}
 	if s.pop == 0 {
 		transport.Reject(conn, errNotEnrolled)
@@ -171,6 +173,7 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		}
 		if report := message.GetReport(); report != nil && s.subscriber.Load() != nil {
 			report.Pop, report.Member = uint32(s.pop), uint32(s.member)
+			s.relayHandshakes(report.GetHandshakes())
 			s.options.Planner.HandleReport(report)
 		}
 	}

@@ -14,6 +14,7 @@ func TestSessionKeysExpireWhenRekeyingFails(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 6, popCount: 2}, func(b *backbone) {
 		flows := []*flow{b.startFlow(trafficKind{0, 200 * time.Millisecond, 64}, 0, 1)}
+		b.isHeadless.Store(true) // The leader would relay the initiations.
 		start, lastSealedAt := time.Now(), time.Duration(0)
 		b.network.setObserver(func(datagram memnet.Datagram) {
 			if datagramType := wire.ParseDatagramType(datagram.Data); datagramType == wire.DatagramInitiation {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/lab/underlay"
@@ -173,7 +174,18 @@ func (b *backbone) sendReports(ctx context.Context, process *popProcess, node *p
 			b.installRoutes(process, nil)
 			b.confirmConfig(process)
 			time.AfterFunc(controlDelay, func() { b.planner.HandleReport(report) })
+			for _, handshake := range report.GetHandshakes() {
+				time.AfterFunc(2*controlDelay, func() { b.relayHandshake(handshake) })
+			}
 		}
 	}
 	return nil
+}
+
+func (b *backbone) relayHandshake(handshake *controlv1.RelayedHandshake) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if recipient := b.members[handshake.GetPop()-1][handshake.GetMember()]; recipient.node != nil && b.receivesFromController(recipient) {
+		recipient.node.ReceiveHandshake(handshake.GetDatagram())
+	}
 }

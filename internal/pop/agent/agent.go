@@ -37,6 +37,8 @@ type Node interface {
 type Options struct {
 	Node      Node
 	TraceFlow func(context.Context, *vasterlinev1.TraceRequest) (*controlv1.TraceResult, error)
+	// ReceiveHandshake, if set, gets the datagrams that the leader relays from other PoPs.
+	ReceiveHandshake func(datagram []byte)
 	// IsRefusedAsCopy, if set, keeps a second host with the PoP's identity from displacing the first at the replicas.
 	IsRefusedAsCopy      func() bool
 	Enrollment           *controlv1.Enrollment

@@ -143,6 +143,12 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 		go s.runTrace(ctx, message.Trace)
 		return nil
 	}
+	if len(message.Handshake) > 0 {
+		if s.options.ReceiveHandshake != nil {
+			s.options.ReceiveHandshake(message.Handshake)
+		}
+		return nil
+	}
 	if message.ConfigQuery != nil {
 		held := s.GetConfig().BuildHeader()
 		if message.ConfigQuery.WithObjects {

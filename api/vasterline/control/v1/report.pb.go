@@ -114,8 +114,10 @@ type Report struct {
 	// The first three failed handshakes with other PoPs, as "pop NAME/INDEX to pop NAME/INDEX: CAUSE".
 	HandshakeFailures []string `protobuf:"bytes,50,rep,name=handshake_failures,json=handshakeFailures,proto3" json:"handshake_failures,omitempty"`
 	// The sites whose state has changed, and each other site every 5 s. Routes do not depend on them.
-	Sites         []*SiteReport `protobuf:"bytes,25,rep,name=sites,proto3" json:"sites,omitempty"`
-	LossyPaths    []*LossyPath  `protobuf:"bytes,26,rep,name=lossy_paths,json=lossyPaths,proto3" json:"lossy_paths,omitempty"`
+	Sites      []*SiteReport `protobuf:"bytes,25,rep,name=sites,proto3" json:"sites,omitempty"`
+	LossyPaths []*LossyPath  `protobuf:"bytes,26,rep,name=lossy_paths,json=lossyPaths,proto3" json:"lossy_paths,omitempty"`
+	// Datagrams for the leader to pass on. Each is in only one report.
+	Handshakes    []*RelayedHandshake `protobuf:"bytes,27,rep,name=handshakes,proto3" json:"handshakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,75 @@ func (x *Report) GetLossyPaths() []*LossyPath {
 	return nil
 }
 
+func (x *Report) GetHandshakes() []*RelayedHandshake {
+	if x != nil {
+		return x.Handshakes
+	}
+	return nil
+}
+
+// RelayedHandshake is a message of a handshake between two PoPs, in a direction in which the backbone has no route.
+type RelayedHandshake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID and the member index of the recipient.
+	Pop           uint32 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	Member        uint32 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Datagram      []byte `protobuf:"bytes,3,opt,name=datagram,proto3" json:"datagram,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedHandshake) Reset() {
+	*x = RelayedHandshake{}
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedHandshake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedHandshake) ProtoMessage() {}
+
+func (x *RelayedHandshake) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedHandshake.ProtoReflect.Descriptor instead.
+func (*RelayedHandshake) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedHandshake) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *RelayedHandshake) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *RelayedHandshake) GetDatagram() []byte {
+	if x != nil {
+		return x.Datagram
+	}
+	return nil
+}
+
 // SiteReport describes a site that has a session with the sender.
 type SiteReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -326,7 +397,7 @@ type SiteReport struct {
 
 func (x *SiteReport) Reset() {
 	*x = SiteReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +409,7 @@ func (x *SiteReport) String() string {
 func (*SiteReport) ProtoMessage() {}
 
 func (x *SiteReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +422,7 @@ func (x *SiteReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteReport.ProtoReflect.Descriptor instead.
 func (*SiteReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SiteReport) GetSite() uint32 {
@@ -401,7 +472,7 @@ type UplinkReport struct {
 
 func (x *UplinkReport) Reset() {
 	*x = UplinkReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +484,7 @@ func (x *UplinkReport) String() string {
 func (*UplinkReport) ProtoMessage() {}
 
 func (x *UplinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +497,7 @@ func (x *UplinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkReport.ProtoReflect.Descriptor instead.
 func (*UplinkReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UplinkReport) GetEdge() uint32 {
@@ -494,7 +565,7 @@ type ClassTraffic struct {
 
 func (x *ClassTraffic) Reset() {
 	*x = ClassTraffic{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +577,7 @@ func (x *ClassTraffic) String() string {
 func (*ClassTraffic) ProtoMessage() {}
 
 func (x *ClassTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +590,7 @@ func (x *ClassTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassTraffic.ProtoReflect.Descriptor instead.
 func (*ClassTraffic) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClassTraffic) GetClass() uint32 {
@@ -572,7 +643,7 @@ type LossyPath struct {
 
 func (x *LossyPath) Reset() {
 	*x = LossyPath{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +655,7 @@ func (x *LossyPath) String() string {
 func (*LossyPath) ProtoMessage() {}
 
 func (x *LossyPath) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +668,7 @@ func (x *LossyPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossyPath.ProtoReflect.Descriptor instead.
 func (*LossyPath) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LossyPath) GetPeer() uint32 {
@@ -640,7 +711,7 @@ type EdgeGroup struct {
 
 func (x *EdgeGroup) Reset() {
 	*x = EdgeGroup{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +723,7 @@ func (x *EdgeGroup) String() string {
 func (*EdgeGroup) ProtoMessage() {}
 
 func (x *EdgeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +736,7 @@ func (x *EdgeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeGroup.ProtoReflect.Descriptor instead.
 func (*EdgeGroup) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EdgeGroup) GetVersion() string {
@@ -693,7 +764,7 @@ type StrandedSite struct {
 
 func (x *StrandedSite) Reset() {
 	*x = StrandedSite{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +776,7 @@ func (x *StrandedSite) String() string {
 func (*StrandedSite) ProtoMessage() {}
 
 func (x *StrandedSite) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[6]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +789,7 @@ func (x *StrandedSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedSite.ProtoReflect.Descriptor instead.
 func (*StrandedSite) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StrandedSite) GetName() string {
@@ -757,7 +828,7 @@ type PathColumns struct {
 
 func (x *PathColumns) Reset() {
 	*x = PathColumns{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +840,7 @@ func (x *PathColumns) String() string {
 func (*PathColumns) ProtoMessage() {}
 
 func (x *PathColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[7]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +853,7 @@ func (x *PathColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathColumns.ProtoReflect.Descriptor instead.
 func (*PathColumns) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathColumns) GetPeers() []uint32 {
@@ -855,7 +926,7 @@ type PathLoad struct {
 
 func (x *PathLoad) Reset() {
 	*x = PathLoad{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +938,7 @@ func (x *PathLoad) String() string {
 func (*PathLoad) ProtoMessage() {}
 
 func (x *PathLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[8]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +951,7 @@ func (x *PathLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLoad.ProtoReflect.Descriptor instead.
 func (*PathLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathLoad) GetPeer() uint32 {
@@ -949,7 +1020,7 @@ type PortReport struct {
 
 func (x *PortReport) Reset() {
 	*x = PortReport{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1032,7 @@ func (x *PortReport) String() string {
 func (*PortReport) ProtoMessage() {}
 
 func (x *PortReport) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[9]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1045,7 @@ func (x *PortReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReport.ProtoReflect.Descriptor instead.
 func (*PortReport) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PortReport) GetProvider() uint32 {
@@ -1035,7 +1106,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1118,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_report_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1131,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_control_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Demand) GetEgress() uint32 {
@@ -1102,7 +1173,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xbd\b\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x86\t\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -1132,7 +1203,14 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x12handshake_failures\x182 \x03(\tR\x11handshakeFailures\x127\n" +
 	"\x05sites\x18\x19 \x03(\v2!.vasterline.control.v1.SiteReportR\x05sites\x12A\n" +
 	"\vlossy_paths\x18\x1a \x03(\v2 .vasterline.control.v1.LossyPathR\n" +
-	"lossyPaths\"\xbd\x01\n" +
+	"lossyPaths\x12G\n" +
+	"\n" +
+	"handshakes\x18\x1b \x03(\v2'.vasterline.control.v1.RelayedHandshakeR\n" +
+	"handshakes\"X\n" +
+	"\x10RelayedHandshake\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1a\n" +
+	"\bdatagram\x18\x03 \x01(\fR\bdatagram\"\xbd\x01\n" +
 	"\n" +
 	"SiteReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1d\n" +
@@ -1219,40 +1297,42 @@ func file_vasterline_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_vasterline_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_vasterline_control_v1_report_proto_goTypes = []any{
-	(PathState)(0),       // 0: vasterline.control.v1.PathState
-	(*Report)(nil),       // 1: vasterline.control.v1.Report
-	(*SiteReport)(nil),   // 2: vasterline.control.v1.SiteReport
-	(*UplinkReport)(nil), // 3: vasterline.control.v1.UplinkReport
-	(*ClassTraffic)(nil), // 4: vasterline.control.v1.ClassTraffic
-	(*LossyPath)(nil),    // 5: vasterline.control.v1.LossyPath
-	(*EdgeGroup)(nil),    // 6: vasterline.control.v1.EdgeGroup
-	(*StrandedSite)(nil), // 7: vasterline.control.v1.StrandedSite
-	(*PathColumns)(nil),  // 8: vasterline.control.v1.PathColumns
-	(*PathLoad)(nil),     // 9: vasterline.control.v1.PathLoad
-	(*PortReport)(nil),   // 10: vasterline.control.v1.PortReport
-	(*Demand)(nil),       // 11: vasterline.control.v1.Demand
+	(PathState)(0),           // 0: vasterline.control.v1.PathState
+	(*Report)(nil),           // 1: vasterline.control.v1.Report
+	(*RelayedHandshake)(nil), // 2: vasterline.control.v1.RelayedHandshake
+	(*SiteReport)(nil),       // 3: vasterline.control.v1.SiteReport
+	(*UplinkReport)(nil),     // 4: vasterline.control.v1.UplinkReport
+	(*ClassTraffic)(nil),     // 5: vasterline.control.v1.ClassTraffic
+	(*LossyPath)(nil),        // 6: vasterline.control.v1.LossyPath
+	(*EdgeGroup)(nil),        // 7: vasterline.control.v1.EdgeGroup
+	(*StrandedSite)(nil),     // 8: vasterline.control.v1.StrandedSite
+	(*PathColumns)(nil),      // 9: vasterline.control.v1.PathColumns
+	(*PathLoad)(nil),         // 10: vasterline.control.v1.PathLoad
+	(*PortReport)(nil),       // 11: vasterline.control.v1.PortReport
+	(*Demand)(nil),           // 12: vasterline.control.v1.Demand
 }
 var file_vasterline_control_v1_report_proto_depIdxs = []int32{
-	8,  // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
-	9,  // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
-	10, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
-	11, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
-	8,  // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
-	7,  // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
-	6,  // 6: vasterline.control.v1.Report.edge_groups:type_name -> vasterline.control.v1.EdgeGroup
-	2,  // 7: vasterline.control.v1.Report.sites:type_name -> vasterline.control.v1.SiteReport
-	5,  // 8: vasterline.control.v1.Report.lossy_paths:type_name -> vasterline.control.v1.LossyPath
-	3,  // 9: vasterline.control.v1.SiteReport.uplinks:type_name -> vasterline.control.v1.UplinkReport
-	4,  // 10: vasterline.control.v1.SiteReport.classes:type_name -> vasterline.control.v1.ClassTraffic
-	0,  // 11: vasterline.control.v1.UplinkReport.state:type_name -> vasterline.control.v1.PathState
-	0,  // 12: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: vasterline.control.v1.Report.paths:type_name -> vasterline.control.v1.PathColumns
+	10, // 1: vasterline.control.v1.Report.path_loads:type_name -> vasterline.control.v1.PathLoad
+	11, // 2: vasterline.control.v1.Report.ports:type_name -> vasterline.control.v1.PortReport
+	12, // 3: vasterline.control.v1.Report.demands:type_name -> vasterline.control.v1.Demand
+	9,  // 4: vasterline.control.v1.Report.inbound_paths:type_name -> vasterline.control.v1.PathColumns
+	8,  // 5: vasterline.control.v1.Report.stranded_sites:type_name -> vasterline.control.v1.StrandedSite
+	7,  // 6: vasterline.control.v1.Report.edge_groups:type_name -> vasterline.control.v1.EdgeGroup
+	3,  // 7: vasterline.control.v1.Report.sites:type_name -> vasterline.control.v1.SiteReport
+	6,  // 8: vasterline.control.v1.Report.lossy_paths:type_name -> vasterline.control.v1.LossyPath
+	2,  // 9: vasterline.control.v1.Report.handshakes:type_name -> vasterline.control.v1.RelayedHandshake
+	4,  // 10: vasterline.control.v1.SiteReport.uplinks:type_name -> vasterline.control.v1.UplinkReport
+	5,  // 11: vasterline.control.v1.SiteReport.classes:type_name -> vasterline.control.v1.ClassTraffic
+	0,  // 12: vasterline.control.v1.UplinkReport.state:type_name -> vasterline.control.v1.PathState
+	0,  // 13: vasterline.control.v1.PathColumns.states:type_name -> vasterline.control.v1.PathState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_report_proto_init() }
@@ -1266,7 +1346,7 @@ func file_vasterline_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_report_proto_rawDesc), len(file_vasterline_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

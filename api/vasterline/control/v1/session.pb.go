@@ -347,7 +347,7 @@ func (x *Subscription) GetHighWaterMark() *HighWaterMark {
 }
 
 // ControllerMessage goes from a replica to a PoP. The PoP processes the fields in order. All but
-// `leadership`, `trace` and `config_query` follow a Subscription.
+// `leadership`, `trace`, `config_query` and `handshake` follow a Subscription.
 type ControllerMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leadership *Leadership            `protobuf:"bytes,1,opt,name=leadership,proto3" json:"leadership,omitempty"`
@@ -369,8 +369,10 @@ type ControllerMessage struct {
 	ConfigQuery *ConfigQuery `protobuf:"bytes,20,opt,name=config_query,json=configQuery,proto3" json:"config_query,omitempty"`
 	// Echoes PopMessage.confirmation_id, after the configuration that was current when that arrived.
 	ConfirmationId uint64 `protobuf:"varint,21,opt,name=confirmation_id,json=confirmationId,proto3" json:"confirmation_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// RelayedHandshake.datagram of another PoP. Has a message to itself.
+	Handshake     []byte `protobuf:"bytes,22,opt,name=handshake,proto3" json:"handshake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
@@ -478,6 +480,13 @@ func (x *ControllerMessage) GetConfirmationId() uint64 {
 		return x.ConfirmationId
 	}
 	return 0
+}
+
+func (x *ControllerMessage) GetHandshake() []byte {
+	if x != nil {
+		return x.Handshake
+	}
+	return nil
 }
 
 // ConfigQuery asks a PoP for the version and signature of its configuration.
@@ -960,7 +969,7 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
 	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x12L\n" +
-	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xae\x05\n" +
+	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xcc\x05\n" +
 	"\x11ControllerMessage\x12A\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2!.vasterline.control.v1.LeadershipR\n" +
@@ -975,7 +984,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x05trace\x18\b \x01(\v2#.vasterline.control.v1.TraceCommandR\x05trace\x127\n" +
 	"\btopology\x18\t \x01(\v2\x1b.vasterline.v1.ConfigUpdateR\btopology\x12E\n" +
 	"\fconfig_query\x18\x14 \x01(\v2\".vasterline.control.v1.ConfigQueryR\vconfigQuery\x12'\n" +
-	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\"0\n" +
+	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12\x1c\n" +
+	"\thandshake\x18\x16 \x01(\fR\thandshake\"0\n" +
 	"\vConfigQuery\x12!\n" +
 	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\"U\n" +
 	"\fTraceCommand\x12\x0e\n" +

@@ -1,0 +1,41 @@
+package virtual
+
+import "testing"
+
+// sjc and iad are each other's secondary PoP, so iad is the last PoP of both sites.
+func TestFurtherFaultsOfALastPoPThatWorksOneWay(t *testing.T) {
+	const header = `
+duration: 11s
+underlay: {pops: 5}
+sites: {count: 5}
+traffic: [{class: voice, pairs: all_pops, packets_per_second: 10}, {name: office, pairs: all_pops, packets_per_second: 2}]
+events:
+- {at: 1s, action: kill, pop: sjc}
+`
+	for direction, selector := range map[string]string{"sends": "to: iad", "receives": "from: iad"} {
+		for name, events := range map[string]string{
+			"restart": "- {at: 4s, for: 1s, action: kill, pop: iad}",
+			"loss":    "- {at: 4s, action: set_paths, providers: a, loss_percent: 4}",
+			"provider outage without a controller": `
+- {at: 3s, action: partition, pops: all}
+- {at: 4s, action: set_paths, providers: [a, b, d], down: true}`,
+		} {
+			t.Run("it only "+direction+"/"+name, func(t *testing.T) {
+				playScenarioText(t, header+"- {at: 1.5s, action: set_paths, down: true, one_way: true, "+selector+"}\n"+events)
+			})
+		}
+	}
+}
+
+// iad is the other PoP of the sites at sjc and gru, so it gets the first copy, and sjc the second.
+func TestDivertedFlowKeepsTheBestRouteAtItsActivePoP(t *testing.T) {
+	playScenarioText(t, `
+duration: 9s
+underlay: {pops: 7}
+sites: {count: 7}
+traffic: [{class: trading, flows: 1, from: sjc, to: gru, packets_per_second: 20}]
+events:
+- {at: 1s, action: kill, pop: gru}
+- {at: 1s, action: set_paths, providers: [b, c, d], from: sjc, add_delay_ms: 20}
+- {at: 1.5s, action: set_paths, from: iad, one_way: true, down: true}`)
+}
