@@ -38,6 +38,9 @@ A member takes its sites back 7 s after its start, when the network counts as st
 a PoP that had lost their site: 9 packets of a call, and 1.4% of all voice in the test. Starting every site as unconfirmed would instead send calls to the secondary
 PoP for a round trip. A list from each egress would go stale, because nothing probes a site that no traffic needs. Active members now name the sites that they avoid, and the standby probes them.
 
+That was not enough for seed 8128. For 5 s after an egress restarts, a site counts as unconfirmed until its first packet has caused a probe, and the member became active in
+the last of those seconds. The list now includes sites that were avoided within 5 s, and any answered probe since the restart counts.
+
 ## The return of a large PoP
 
 With 120 PoPs, a lab on 32 cores survived the death of its largest PoP, and collapsed for 20 s when its four members returned. So did one with two uplinks per site.

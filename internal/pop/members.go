@@ -107,7 +107,7 @@ func (n *Node) sendSiteWatches(now time.Duration) {
 	for sibling := range n.siblings.allLinks {
 		if view.IsStandby(sibling.index) {
 			w.submitTask(func() {
-				for _, watch := range n.tracker.ListFaultySites(now) {
+				for _, watch := range n.tracker.ListDoubtedSites(now) {
 					w.sendDirectMessage(sibling.peer, watch, nil)
 				}
 			})

@@ -97,6 +97,7 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply w
 		return
 	}
 	probed.unansweredCount, probed.roundTrip = 0, min(roundTrip+1, activeProbeInterval)
+	probed.answeredAt.Store(int64(sentAt))
 	if reply.SiteReason == health.NoFault {
 		probed.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
 	}

@@ -68,7 +68,7 @@ func (t *Tracker) updateSite(now time.Duration, site *Target, reason health.Reas
 func (t *Tracker) GradeSite(now time.Duration, egress wire.PoPID, site wire.SiteID, doubtedAt time.Duration) Grade {
 	key := siteKey{site, egress}
 	known := t.findSiteTarget(key)
-	if doubtedAt != 0 && (known == nil || known.loweredAt.Load() < int64(doubtedAt)) {
+	if doubtedAt != 0 && (known == nil || max(known.loweredAt.Load(), known.answeredAt.Load()) < int64(doubtedAt)) {
 		t.mutex.Lock()
 		if known = t.getSiteTarget(now, key); t.lowerGrade(now, known, NewGrade(health.Unconfirmed)) {
 			t.startProbing(now, known)
@@ -85,11 +85,11 @@ func (t *Tracker) GradeSite(now time.Duration, egress wire.PoPID, site wire.Site
 	return grade
 }
 
-// ListFaultySites returns the links to sites that traffic needs and avoids.
-func (t *Tracker) ListFaultySites(now time.Duration) (watches []wire.SiteWatch) {
+// ListDoubtedSites returns the links to sites that traffic has recently avoided.
+func (t *Tracker) ListDoubtedSites(now time.Duration) (watches []wire.SiteWatch) {
 	for index := range t.sites {
 		for key, site := range t.sites[index].getTargets() {
-			if site.Grade().Fault != health.NoFault && site.isNeeded(now) {
+			if site.isNeeded(now) {
 				watches = append(watches, wire.SiteWatch{Egress: key.egress, Site: key.site})
 			}
 		}

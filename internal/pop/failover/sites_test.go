@@ -17,3 +17,12 @@ func TestSiteIsProbedAgainAfterAReorderedReply(t *testing.T) {
 	f.answerProbesAfter(activeProbeInterval)
 	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, 0).Reason())
 }
+
+func TestWatchedSiteNeedsNoSecondProbeAfterARestartOfItsEgress(t *testing.T) {
+	f := newFixture()
+	restartedAt := f.now
+	f.WatchSite(f.now, wire.SiteWatch{Egress: egress, Site: site})
+	f.answerProbesAfter(retryInterval)
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, restartedAt).Reason())
+	assert.Equal(t, health.Unconfirmed, f.GradeSite(f.now, egress, site+1, restartedAt).Reason())
+}

@@ -25,6 +25,8 @@ type Target struct {
 	neededAt, lastUsedAt, busySince, nextProbeAt atomic.Int64
 	// loweredAt is when the grade last fell. Replies to earlier probes say nothing.
 	loweredAt atomic.Int64
+	// answeredAt is the send time of the probe that was last answered.
+	answeredAt atomic.Int64
 
 	// request lacks the fields that differ between probes. Its Segments are empty for a site.
 	request ProbeRequest
