@@ -23,8 +23,6 @@ type Measurement struct {
 	RoundTrip time.Duration
 	LossRate  float64
 	Jitter    time.Duration
-	// IdleTime is the time since the opposite path delivered.
-	IdleTime time.Duration
 	// These are the input of a LossEpisode.
 	OutboundCounts, InboundCounts LossCounts
 	// IsHeard means that the opposite path delivers, with InboundRawDelay.
@@ -58,7 +56,6 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 			RoundTrip:       roundTrip,
 			LossRate:        max(current.loss.rate, 0),
 			Jitter:          current.delay.jitter,
-			IdleTime:        now - current.inbound.lastReceivedAt,
 			OutboundCounts:  newLossCounts(current.lastAck),
 			InboundCounts:   newLossCounts(current.inbound.ack),
 			IsHeard:         current.isStillHeard(now),

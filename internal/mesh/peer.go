@@ -147,6 +147,13 @@ func (p *Peer) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) 
 // ConnectedAt returns when the first session with the current run of the peer began.
 func (p *Peer) ConnectedAt() time.Duration { return time.Duration(p.connectedAt.Load()) }
 
+// GetLastHeardTime returns when the peer's last datagram arrived.
+func (p *Peer) GetLastHeardTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastHeardAt
+}
+
 func (p *Peer) updateLink(update func()) {
 	p.mutex.Lock()
 	update()

@@ -129,7 +129,9 @@ func (n *Node) forgetMemberFailures(config *snapshot) {
 	}
 	for site := range n.sites.all {
 		for peer := range site.allPeers {
-			peer.ForgetFailures()
+			if peer.Selection().IsPeerRecovering() { // The call costs a poll.
+				peer.ForgetFailures()
+			}
 		}
 	}
 }

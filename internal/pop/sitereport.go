@@ -23,9 +23,8 @@ const (
 
 // siteReporter is guarded by reporter.mutex.
 type siteReporter struct {
-	sites map[wire.SiteID]reportedSite
-	// losses has the outbound and the inbound direction of each uplink.
-	losses map[*mesh.Peer]*uplinkLoss
+	sites   map[wire.SiteID]reportedSite
+	uplinks map[*mesh.Peer]*measuredUplink
 }
 
 type reportedSite struct {
@@ -33,39 +32,39 @@ type reportedSite struct {
 	reportedAt time.Duration
 }
 
-type uplinkLoss struct {
+type measuredUplink struct {
 	outbound, inbound link.LossEpisode
-	measuredAt        time.Duration
+	roundTrip, jitter time.Duration
+	// heardAt is the last arrival that the fields above cover.
+	heardAt, reportedAt time.Duration
 }
 
 // isConnected reports whether the site's router, or an uplink of one of its edges, works and is heard.
-func (s *attachedSite) isConnected() bool {
+func (s *attachedSite) isConnected(now time.Duration) bool {
 	if s.getGrade().Fault == health.ReportedDown {
 		return false
 	}
-	var buffer [wire.MaxProviders]link.Measurement
 	for peer := range s.allPeers {
-		if paths, _ := peer.AppendMeasurements(buffer[:0]); isResponsive(peer, paths) {
+		if isResponsive(now, peer) {
 			return true
 		}
 	}
 	return !s.hasEdge()
 }
 
-func isResponsive(uplink *mesh.Peer, paths []link.Measurement) bool {
+func isResponsive(now time.Duration, uplink *mesh.Peer) bool {
 	timeout := uplinkTimeout
 	if uplink.Uplink().IsMetered {
 		timeout = meteredUplinkTimeout
 	}
-	return uplink.Selection().State() > health.Suspect &&
-		slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.IdleTime < timeout })
+	return uplink.Selection().State() > health.Suspect && now-uplink.GetLastHeardTime() < timeout
 }
 
 // reportSites adds the connected sites to report, and the details of those that have changed or are due.
 func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 	r := &n.reporter.sites
 	if r.sites == nil {
-		r.sites, r.losses = map[wire.SiteID]reportedSite{}, map[*mesh.Peer]*uplinkLoss{}
+		r.sites, r.uplinks = map[wire.SiteID]reportedSite{}, map[*mesh.Peer]*measuredUplink{}
 	}
 	report.ConnectedSites = n.listConnectedSites()
 	for site := range n.sites.all {
@@ -87,7 +86,7 @@ func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 		}
 	}
 	maps.DeleteFunc(r.sites, func(id wire.SiteID, _ reportedSite) bool { return n.sites.find(id) == nil })
-	maps.DeleteFunc(r.losses, func(_ *mesh.Peer, loss *uplinkLoss) bool { return loss.measuredAt != now })
+	maps.DeleteFunc(r.uplinks, func(_ *mesh.Peer, measured *measuredUplink) bool { return measured.reportedAt != now })
 }
 
 func hasSameState(previous, current *controlv1.SiteReport) bool {
@@ -99,30 +98,42 @@ func hasSameState(previous, current *controlv1.SiteReport) bool {
 
 func (r *siteReporter) measureUplink(now time.Duration, peer *mesh.Peer) *controlv1.UplinkReport {
 	uplink := &controlv1.UplinkReport{Uplink: uint32(peer.Uplink().Index)}
-	var buffer [wire.MaxProviders]link.Measurement
-	paths, _ := peer.AppendMeasurements(buffer[:0])
-	if !isResponsive(peer, paths) {
+	if !isResponsive(now, peer) {
 		return uplink
 	}
+	measured := r.uplinks[peer]
+	if measured == nil {
+		measured = &measuredUplink{}
+		r.uplinks[peer] = measured
+	}
+	// Most uplinks are idle standbys, which are heard in one report of ten.
+	if heardAt := peer.GetLastHeardTime(); heardAt != measured.heardAt || measured.isLossy() {
+		measured.heardAt = heardAt
+		measured.readPaths(now, peer)
+	}
+	measured.reportedAt = now
+	uplink.RoundTripUs, uplink.JitterUs = uint32(measured.roundTrip.Microseconds()), uint32(measured.jitter.Microseconds())
+	uplink.State, uplink.LossRatio = controlv1.PathState_PATH_STATE_UP, float32(max(measured.outbound.GetRatio(), measured.inbound.GetRatio()))
+	if measured.isLossy() {
+		uplink.State = controlv1.PathState_PATH_STATE_DEGRADED
+	}
+	return uplink
+}
+
+func (m *measuredUplink) isLossy() bool { return m.outbound.IsLossy() || m.inbound.IsLossy() }
+
+func (m *measuredUplink) readPaths(now time.Duration, peer *mesh.Peer) {
+	var buffer [wire.MaxProviders]link.Measurement
+	paths, _ := peer.AppendMeasurements(buffer[:0])
 	var outbound, inbound link.LossCounts
 	for _, path := range paths {
 		outbound, inbound = outbound.Add(path.OutboundCounts), inbound.Add(path.InboundCounts)
 		if path.Provider == peer.Selection().SelectProvider(wire.AnyProvider, 0) {
-			uplink.RoundTripUs, uplink.JitterUs = uint32(path.RoundTrip.Microseconds()), uint32(path.Jitter.Microseconds())
+			m.roundTrip, m.jitter = path.RoundTrip, path.Jitter
 		}
 	}
-	if r.losses[peer] == nil {
-		r.losses[peer] = &uplinkLoss{}
-	}
-	loss := r.losses[peer]
-	loss.outbound.Update(now, outbound, false)
-	loss.inbound.Update(now, inbound, false)
-	loss.measuredAt = now
-	uplink.State, uplink.LossRatio = controlv1.PathState_PATH_STATE_UP, float32(max(loss.outbound.GetRatio(), loss.inbound.GetRatio()))
-	if loss.outbound.IsLossy() || loss.inbound.IsLossy() {
-		uplink.State = controlv1.PathState_PATH_STATE_DEGRADED
-	}
-	return uplink
+	m.outbound.Update(now, outbound, false)
+	m.inbound.Update(now, inbound, false)
 }
 
 // CollectSiteMetrics emits the series that name a site.
@@ -132,8 +143,9 @@ func (n *Node) CollectSiteMetrics(metrics chan<- prometheus.Metric) {
 
 func (n *Node) listConnectedSites() []uint32 {
 	var ids []uint32
+	now := n.mesh.Now()
 	for site := range n.sites.all {
-		if site.isConnected() {
+		if site.isConnected(now) {
 			ids = append(ids, uint32(site.id))
 		}
 	}
