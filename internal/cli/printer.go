@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -57,25 +58,32 @@ func (p printer) printResult(value any, text string) error {
 	if message, ok := value.(proto.Message); ok {
 		value = protoJSON{message}
 	}
-	encoded, err := json.MarshalIndent(value, "", "  ")
+	if p.format == formatJSON {
+		encoded, err := json.MarshalIndent(value, "", "  ")
+		if err != nil {
+			return err
+		}
+		return p.printText(escapeUnprintable(string(encoded)) + "\n")
+	}
+	var encoded bytes.Buffer
+	var generic any
+	decoder := json.NewDecoder(&encoded)
+	decoder.UseNumber()
+	if err := cmp.Or(json.NewEncoder(&encoded).Encode(value), decoder.Decode(&generic)); err != nil {
+		return err
+	}
+	document, err := yaml.Marshal(convertScalars(generic))
 	if err != nil {
 		return err
 	}
-	escaped := escapeUnprintable(string(encoded))
-	if p.format == formatJSON {
-		return p.printText(escaped + "\n")
-	}
-	var generic any
-	if err := yaml.Unmarshal([]byte(escaped), &generic); err != nil {
-		return err
-	}
-	return cmp.Or(p.printText("---\n"), yaml.NewEncoder(p.stdout).Encode(quoteStrings(generic)))
+	return p.printText("---\n" + string(document))
 }
 
 // escapeUnprintable writes \uXXXX for characters that act on a terminal or that YAML forbids, such
 // as DEL, which JSON leaves as it is. It keeps line feeds and tabs.
 func escapeUnprintable(text string) string {
 	var escaped strings.Builder
+	escaped.Grow(len(text))
 	for _, character := range text {
 		if character != '\n' && character != '\t' && character <= 0xffff && yamlfile.IsUnprintable(character) {
 			fmt.Fprintf(&escaped, `\u%04x`, character)
@@ -86,18 +94,20 @@ func escapeUnprintable(text string) string {
 	return escaped.String()
 }
 
-// quoteStrings applies yamlfile.QuoteText to the strings of a decoded document, in place.
-func quoteStrings(value any) any {
+// convertScalars prepares the strings and numbers of a decoded JSON document for the YAML encoder, in place.
+func convertScalars(value any) any {
 	switch value := value.(type) {
+	case json.Number:
+		return &yaml.Node{Kind: yaml.ScalarNode, Value: value.String()}
 	case string:
 		return yamlfile.QuoteText(value)
 	case []any:
 		for index, element := range value {
-			value[index] = quoteStrings(element)
+			value[index] = convertScalars(element)
 		}
 	case map[string]any:
 		for key, element := range value {
-			value[key] = quoteStrings(element)
+			value[key] = convertScalars(element)
 		}
 	}
 	return value

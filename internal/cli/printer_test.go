@@ -29,6 +29,15 @@ func TestEveryFormatEscapesControlCharacters(t *testing.T) {
 	}
 }
 
+func TestYAMLKeepsTheTypesOfJSON(t *testing.T) {
+	value := map[string]any{"count": 12_000_000, "ratio": 1e-7, "name": "010", "state": "true", "none": nil}
+	var output strings.Builder
+	require.NoError(t, printer{&output, formatYAML}.printResult(value, ""))
+	var decoded map[string]any
+	require.NoError(t, yaml.Unmarshal([]byte(output.String()), &decoded))
+	assert.Equal(t, value, decoded)
+}
+
 func TestErrorsEscapeControlCharacters(t *testing.T) {
 	var output strings.Builder
 	Run([]string{"pop", "run", "--config", "\x1b[2J"}, nil, &output, &output)

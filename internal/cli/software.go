@@ -34,7 +34,7 @@ func formatEdgeCounts(counts map[string]uint32) string {
 	for _, version := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) }) {
 		groups = append(groups, fmt.Sprintf("%d with version %s", counts[version], version))
 	}
-	return cmp.Or(abbreviateList(groups, 5), "none connected")
+	return cmp.Or(abbreviateList(groups, 5), "none reported")
 }
 
 func formatNodeWarnings(status *vasterlinev1.GetNetworkStatusResponse) (text string) {

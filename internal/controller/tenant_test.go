@@ -40,6 +40,7 @@ func TestATenantReadsOnlyItsOwnSitesOnEveryReplica(t *testing.T) {
 		tenant := controllertest.NewClient(t, options)
 		assert.Equal(t, []string{"s1", "s2"}, searchSites(tenant, ""))
 		assert.Equal(t, []string{"s1"}, searchSites(tenant, "172.16.1.9"))
+		assert.Equal(t, []string{"s1"}, searchSites(tenant, "172.16.1.9/28"))
 		assert.Empty(t, searchSites(tenant, "initech"))
 		for _, name := range []string{"secret", "missing"} {
 			assertNotFound := func(_ any, err error) { assert.ErrorContains(t, err, `not_found: site "`+name+`" does not exist`) }

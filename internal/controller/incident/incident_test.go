@@ -85,6 +85,19 @@ func TestProvidersAndPortsExplainTheirPaths(t *testing.T) {
 	})
 }
 
+func TestADeadSiteExplainsItsUplink(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.uplinks[3], s.hasStaleSessions = controlv1.PathState_PATH_STATE_DOWN, true
+		s.Run(2 * time.Second)
+		s.hasStaleSessions = false
+		s.Run(10 * time.Second)
+		assert.Equal(t, []string{"site s3 is down"}, listCauses(s.listIncidents()))
+		s.hasStaleSessions = true
+		s.Run(10 * time.Second)
+		assert.Equal(t, []string{"uplink 0 of site s3 is down", "site s3 is down"}, listCauses(s.listIncidents()))
+	})
+}
+
 func TestADrainedPoPMayStop(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.Topology.PoPs[3].Drained = true

@@ -33,6 +33,8 @@ type scenario struct {
 	// These are by index.
 	uplinks      [popCount]controlv1.PathState
 	hasNoControl [popCount]bool
+	// hasStaleSessions keeps a site whose uplink is down in ConnectedSites.
+	hasStaleSessions bool
 }
 
 func runScenario(t *testing.T, test func(*testing.T, *scenario)) {
@@ -93,7 +95,7 @@ func (s *scenario) editReport(report *controlv1.Report) bool {
 		} else if from == 2 && index == 2 {
 			row.Classes = []*controlv1.ClassTraffic{{Class: voice, Ingresses: []uint32{1}}}
 		}
-		if report.Sites = append(report.Sites, row); s.uplinks[index] != controlv1.PathState_PATH_STATE_DOWN {
+		if report.Sites = append(report.Sites, row); s.hasStaleSessions || s.uplinks[index] != controlv1.PathState_PATH_STATE_DOWN {
 			report.ConnectedSites = append(report.ConnectedSites, row.Site)
 		}
 	}

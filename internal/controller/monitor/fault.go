@@ -105,7 +105,8 @@ func (o *Observation) updateRootFaults(previous *Observation) {
 		}
 	}
 	for _, fault := range o.Faults {
-		if kind := fault.GetKind(); kind == vasterlinev1.Incident_PROVIDER || kind == vasterlinev1.Incident_POP || kind == vasterlinev1.Incident_PORT {
+		if kind := fault.GetKind(); kind == vasterlinev1.Incident_PROVIDER || kind == vasterlinev1.Incident_POP || kind == vasterlinev1.Incident_PORT ||
+			kind == vasterlinev1.Incident_SITE && fault.Severity == 1 {
 			o.rootFaults[fault.Subject] = recentFault{fault, o.Time}
 		}
 	}
@@ -119,6 +120,11 @@ func (o *Observation) FindRootCause(fault Fault, since time.Time) Fault {
 		candidates = append(candidates, NewSubject(kind, uint32(fault.PoPs[0]), 0, index), NewSubject(kind, uint32(fault.PoPs[1]), 0, index))
 	}
 	switch fault.GetKind() {
+	case vasterlinev1.Incident_UPLINK:
+		// An uplink that stays down after its site has returned is a fault of its own.
+		if since = o.Time; fault.Severity == 1 {
+			candidates = append(candidates, NewSubject(vasterlinev1.Incident_SITE, fault.Site.Id, 0, 0))
+		}
 	case vasterlinev1.Incident_SITE, vasterlinev1.Incident_CONTROL:
 		addCandidates(vasterlinev1.Incident_POP, 0)
 	case vasterlinev1.Incident_PATH, vasterlinev1.Incident_PORT:

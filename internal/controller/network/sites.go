@@ -117,7 +117,8 @@ func removeMeasurements(status *vasterlinev1.SiteStatus) {
 // newSearch returns a function that is negative for a site that does not match, and higher for a better match.
 func newSearch(text string) func(*monitor.Site) int {
 	text = strings.ToLower(strings.TrimSpace(text))
-	if address, err := netip.ParseAddr(text); err == nil {
+	addressText, _, _ := strings.Cut(text, "/") // An interface address or a subnet finds its site too.
+	if address, err := netip.ParseAddr(addressText); err == nil {
 		return func(site *monitor.Site) int {
 			longest := -1
 			for _, prefixText := range site.Prefixes {
