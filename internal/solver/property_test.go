@@ -89,7 +89,9 @@ func requireStretch(t *testing.T, actualMicros, bestMicros float64) {
 	require.LessOrEqual(t, actualMicros, max(bestMicros*1.1, bestMicros+1000))
 }
 
-func checkStretch(t *testing.T, input solver.Input, plan *solver.Plan) {
+// checkStretch reports whether every latency demand with a route is placed in full.
+func checkStretch(t *testing.T, input solver.Input, plan *solver.Plan) (isComplete bool) {
+	isComplete = true
 	latencyLoad := sumLoads(input.Topology, plan, func(class wire.ClassID, planned route.Route) uint64 {
 		if class == solvertest.Bulk {
 			return 0
@@ -111,6 +113,7 @@ func checkStretch(t *testing.T, input solver.Input, plan *solver.Plan) {
 			}
 			require.Less(t, plannedBps, demand.RateBps+1000)
 			if missingBps := demand.RateBps - plannedBps; missingBps > 1000 {
+				isComplete = false
 				require.Less(t, latencyLoad.computeSpareRate(int(ingress-1), int(demand.Egress-1), 0.97), missingBps, "a latency demand that fits is placed in full")
 			}
 		}
@@ -120,6 +123,7 @@ func checkStretch(t *testing.T, input solver.Input, plan *solver.Plan) {
 			requireStretch(t, solvertest.SumDelays(input.Topology, entry.Routes[0].Segments), latencyLoad.computeBestDelay(0, int(entry.Egress-1), 0))
 		}
 	}
+	return isComplete
 }
 
 // checkBulkLimit assumes that every bulk demand that is not nearly idle sends up to its limits.
@@ -222,6 +226,9 @@ var (
 	seedCount = flag.Uint64("seed-count", 40, "number of consecutive seeds of TestPropertiesOnRandomTopologies")
 )
 
+// All latency demands of the seeds below fittingSeedCount are known to fit together.
+const fittingSeedCount = 40
+
 // regressionSeeds have each violated a property.
 var regressionSeeds = []uint64{
 	54, 240, 1418, 1597, 1617, 1821, 3462, 3655, 3902, 4041, 4466, 5449, 7252, 10387, 17799, 23394, 23591, 26873,
@@ -246,7 +253,7 @@ func TestPropertiesOnRandomTopologies(t *testing.T) {
 				mutateInput(random, &input)
 				plan := solver.Solve(input)
 				checkLists(t, input, plan)
-				checkStretch(t, input, plan)
+				require.True(t, checkStretch(t, input, plan) || seed >= fittingSeedCount, "a latency demand is placed in full")
 				checkBulkLimit(t, input, plan)
 				requireSameTables(t, plan, solver.Solve(input), "the solver is deterministic")
 				input.Previous = plan.Tables
