@@ -26,6 +26,12 @@ Every peer must keep the same host, or a site would send through one and receive
 Replicas cannot tell which PoP is the real one. The copy can: its peers refuse it, and none of its links works. It then stops dialing them. The refusal is not authenticated,
 so the second condition keeps a forged one from cutting a working PoP off.
 
+## A copied replica
+
+A replica's directories were copied to a second host with other listen addresses. The original kept working, because replicas send only to declared addresses,
+but nothing told the operator. Peers now report frames that alternate between two boot IDs over 5 s after the last restart. They still accept the
+copy's frames: a connection has no authenticated source address, so refusing one process could refuse the original.
+
 ## Results
 
 With real nodes in namespaces, in 7 runs, starting a copied edge cost a stream 40 to 150 ms and a copied PoP 30 to 150 ms. Nothing was lost afterwards, and `status` warned

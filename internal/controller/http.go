@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,6 +68,8 @@ func (r *Replica) getNetworkSources() network.Sources {
 func (r *Replica) listReplicaFaults() (faults []string) {
 	for _, member := range r.store.Status().Members {
 		switch {
+		case member.IsCopied:
+			faults = append(faults, "two hosts run as replica "+member.Name+"; stop the one that is not at "+strings.Join(member.Addresses, ", "))
 		case member.IsLearner:
 		case !member.IsReachable:
 			faults = append(faults, "replica "+member.Name+" is unreachable")

@@ -22,7 +22,7 @@ type Sources struct {
 	Planner *planner.Planner
 	Monitor *monitor.Monitor
 	History *history.Store
-	// ListReplicaFaults describes the replicas that cannot vote now. It may be nil.
+	// ListReplicaFaults describes the replicas that are copied or cannot vote. It may be nil.
 	ListReplicaFaults func() []string
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -74,19 +75,24 @@ func (c *sender) enqueueFrame(f frame) bool {
 	}
 }
 
-func (s *Store) startSender(ctx context.Context, member Member) *sender {
+// startSender logs the first of consecutive failed dials at failureLevel.
+func (s *Store) startSender(ctx context.Context, member Member, failureLevel slog.Level) *sender {
 	c := &sender{queue: make(chan frame, sendQueueLength)}
 	s.workers.Go(func() {
-		for {
+		for wasConnected := true; ; {
 			err := s.runSender(ctx, member, c)
-			c.isConnected.Store(false)
+			hasConnected, level := c.isConnected.Swap(false), slog.LevelDebug
+			if wasConnected && !hasConnected {
+				level = failureLevel
+			}
+			wasConnected = hasConnected
 			for len(c.queue) > 0 {
 				<-c.queue
 			}
 			if ctxtime.Sleep(ctx, redialInterval) != nil {
 				return
 			}
-			s.options.Logger.Debug("reconnecting to replica", "replica", member.Name, "error", err)
+			s.options.Logger.Log(ctx, level, "no connection to the replica", "replica", member.Name, "error", err)
 		}
 	})
 	return c
@@ -208,9 +214,9 @@ func (s *Store) receiveRecords(id uint64, reader io.Reader) error {
 			if err != nil {
 				return err
 			}
-			generation := lastHello.Generation
+			origin := lastHello
 			received.summary = lastHello.Summary
-			s.postEvent(func() { s.receiveFrame(id, generation, received) })
+			s.postEvent(func() { s.receiveFrame(id, origin, received) })
 		default:
 			return fmt.Errorf("unexpected record kind %q", kind)
 		}

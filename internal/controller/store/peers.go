@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
+// lateFrameTimeout is how long after a peer's restart frames of its previous process can arrive.
+const lateFrameTimeout = 5 * time.Second
+
 // peer is the event loop's view of another member.
 type peer struct {
 	member Member
@@ -19,7 +23,11 @@ type peer struct {
 	control, bulk *sender
 	stopSenders   context.CancelFunc
 
-	bootID      uint64
+	// bootID is that of the latest hello, and frameBootID that of the latest frame.
+	bootID, frameBootID uint64
+	// bootTime is when bootID changed, and copyTime when frames last alternated between two processes.
+	bootTime, copyTime time.Time
+
 	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
 	lastContact time.Time
@@ -99,7 +107,7 @@ func (s *Store) restartSenders(p *peer) {
 	}
 	s.updateSummary(p)
 	ctx, cancel := context.WithCancel(s.lifetime)
-	p.control, p.bulk, p.stopSenders = s.startSender(ctx, p.member), s.startSender(ctx, p.member), cancel
+	p.control, p.bulk, p.stopSenders = s.startSender(ctx, p.member, slog.LevelWarn), s.startSender(ctx, p.member, slog.LevelDebug), cancel
 }
 
 // sendMessage delivers a message from Raft, which tolerates its loss.
@@ -157,15 +165,20 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 	if p.bootID != 0 && p.bootID != received.BootID {
 		s.restartSenders(p) // Connections to the previous process would fail only after a timeout.
 		s.node.ReportUnreachable(id)
+		p.bootTime = time.Now()
 	}
 	p.bootID, p.software = received.BootID, received.Software
 }
 
-func (s *Store) receiveFrame(id uint64, generation uint8, received frame) {
+func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 	p, message := s.peers[id], received.message
-	if p == nil || generation != s.marker.Generation {
+	if p == nil || origin.Generation != s.marker.Generation {
 		return
 	}
+	if p.frameBootID != 0 && p.frameBootID != origin.BootID && time.Since(p.bootTime) > lateFrameTimeout {
+		p.copyTime = time.Now()
+	}
+	p.frameBootID = origin.BootID
 	if !isBulkMessage(message) {
 		if !p.isReachable() {
 			s.updateSummary(p)

@@ -209,7 +209,7 @@ func TestRolledBackReplicaDoesNotVoteTwice(t *testing.T) {
 			time.Sleep(electionTimeout / 2) // The replicas connect, and none campaigns yet.
 			voter, vote := c.getReplica(3), make(chan uint64, 1)
 			voter.postEvent(func() {
-				voter.receiveFrame(candidate, 0, frame{message: &raftpb.Message{
+				voter.receiveFrame(candidate, &hello{}, frame{message: &raftpb.Message{
 					Type: raftpb.MsgVote.Enum(), From: &candidate, To: new(uint64(3)), Term: new(uint64(5)), LogTerm: new(uint64(4)),
 				}})
 				vote <- voter.node.BasicStatus().GetVote()
@@ -225,25 +225,25 @@ func TestRolledBackReplicaDoesNotVoteTwice(t *testing.T) {
 	})
 }
 
-// Only the high-water mark knows of the rollback, and the damaged replica cannot hear it.
+// Only the observer knows of the rollback, and the damaged replica cannot hear it.
 func TestReplicaVotesOnlyAfterAMajorityHasCheckedIt(t *testing.T) {
 	runCluster(t, clusterOptions{replicaCount: 5}, func(_ *testing.T, c *testCluster) {
 		leader, followers := c.waitForLeader()
-		candidate, highWaterMark, damaged := followers[0], followers[1], followers[2]
+		candidate, observer, damaged := followers[0], followers[1], followers[2]
 		time.Sleep(2 * retryInterval)
 		c.cutBothWays(candidate, damaged)
 		rollBack := c.copyFiles(c.getMarkerPath(damaged), c.getLogPath(damaged))
 		c.writeValues(leader, "a")
 		time.Sleep(2 * retryInterval)
-		c.killReplicas(candidate, highWaterMark)
+		c.killReplicas(candidate, observer)
 		c.writeValues(leader, "b")
 		c.killReplicas(c.ids...)
 		rollBack()
 		c.healPartitions()
-		c.cutBothWays(highWaterMark, damaged)
-		c.startReplicas(candidate, damaged, highWaterMark)
-		// The high-water mark passed its own check before the others failed.
-		c.getReplica(highWaterMark).postEvent(func() { c.getReplica(highWaterMark).isVerified = true })
+		c.cutBothWays(observer, damaged)
+		c.startReplicas(candidate, damaged, observer)
+		// The observer passed its own check before the others failed.
+		c.getReplica(observer).postEvent(func() { c.getReplica(observer).isVerified = true })
 		c.requireRefusals(candidate)
 		c.healPartitions()
 		c.startReplicas(leader, followers[3])

@@ -24,7 +24,7 @@ func (s *Store) publishStatus() {
 			p = &peer{}
 		}
 		status.Members = append(status.Members, MemberStatus{
-			Member: member, IsReachable: p.isReachable(), IsRecovering: p.header.IsRecovering,
+			Member: member, IsReachable: p.isReachable(), IsRecovering: p.header.IsRecovering, IsCopied: time.Since(p.copyTime) < contactTimeout,
 			LastIndex: p.header.Position.LogIndex, LastContact: p.lastContact, Software: p.software,
 		})
 	}

@@ -136,6 +136,7 @@ type MemberStatus struct {
 	Member
 	IsReachable  bool
 	IsRecovering bool
+	IsCopied     bool // two processes run as this member
 	LastIndex    uint64
 	LastContact  time.Time              // zero if none since this replica started
 	Software     *vasterlinev1.Software // nil if the member has reported none
