@@ -18,6 +18,8 @@ const (
 	initialRate = 32000.0
 	// settleTime lets every system finish its handshakes and path measurements after the first echo.
 	settleTime = 2 * time.Second
+	// omittedTime covers the slow start of a TCP stream.
+	omittedTime = time.Second
 )
 
 // measureSystem builds chain, runs one system on it, and returns its figures by key.
@@ -69,25 +71,31 @@ func (c *chain) measureFigures(ctx context.Context, echo *echoPair) (map[string]
 	if err := load.Wait(); err != nil {
 		return nil, err
 	}
+	startTimes, startErr := c.readCPUTimes()
 	throughput, err := c.measureTCP(ctx)
+	endTimes, endErr := c.readCPUTimes()
 	return map[string]float64{
 		keyTransit:         result.computeEfficiency(result.cpuTimes[middleRouter]),
 		keyChain:           result.computeEfficiency(result.cpuTimes[:]...),
 		keyTCP:             throughput,
+		keyTCPCPU:          100 * float64(sumDurations(endTimes[:])-sumDurations(startTimes[:])) / float64(omittedTime+duration.Truncate(time.Second)),
 		keyRate:            rate,
 		keyReordered:       1e6 * float64(result.reorderedCount) / float64(result.receivedCount),
 		keyIdleRoundTrip:   computeQuantile(idle, 0.5),
 		keyLoadedRoundTrip: computeQuantile(loaded, 0.99),
-	}, err
+	}, errors.Join(startErr, err, endErr)
 }
 
 // computeEfficiency returns the delivered packets per second of the sum of cpuTimes.
 func (r *trialResult) computeEfficiency(cpuTimes ...time.Duration) float64 {
-	var total time.Duration
-	for _, cpuTime := range cpuTimes {
-		total += cpuTime
+	return float64(r.receivedCount) / sumDurations(cpuTimes).Seconds()
+}
+
+func sumDurations(durations []time.Duration) (total time.Duration) {
+	for _, duration := range durations {
+		total += duration
 	}
-	return float64(r.receivedCount) / total.Seconds()
+	return total
 }
 
 func (c *chain) findSustainedRate(ctx context.Context) (float64, *trialResult, error) {
@@ -109,7 +117,7 @@ func (c *chain) findSustainedRate(ctx context.Context) (float64, *trialResult, e
 	})
 }
 
-// measureTCP returns the megabits per second that one iperf3 stream delivers, after its first second.
+// measureTCP returns the megabits per second that one iperf3 stream delivers, after omittedTime.
 func (c *chain) measureTCP(ctx context.Context) (float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.settings.duration+30*time.Second)
 	defer cancel()
@@ -124,7 +132,7 @@ func (c *chain) measureTCP(ctx context.Context) (float64, error) {
 		output, err = c.runCommand(ctx, lastEdge, "ss", "--no-header", "--listening", "--tcp", "sport = 5201")
 	}
 	if err == nil {
-		output, err = c.runCommand(ctx, firstEdge, "iperf3", "--json", "--omit", "1", "--time", strconv.Itoa(int(c.settings.duration.Seconds())),
+		output, err = c.runCommand(ctx, firstEdge, "iperf3", "--json", "--omit", fmt.Sprint(omittedTime.Seconds()), "--time", strconv.Itoa(int(c.settings.duration.Seconds())),
 			"--client", getSiteAddress(lastEdge).String(), "--bind", getSiteAddress(firstEdge).String())
 	}
 	if err := errors.Join(err, server.Wait()); err != nil {

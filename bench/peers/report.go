@@ -15,6 +15,7 @@ const (
 	keyTransit          = "transit_packets_per_cpu_second"
 	keyChain            = "chain_packets_per_cpu_second"
 	keyTCP              = "tcp_throughput" // Mbit/s
+	keyTCPCPU           = "tcp_cpu_percent"
 	keyTransitNoOffload = "transit_packets_per_cpu_second_no_offload"
 	keyRate             = "packets_per_second"
 	keyReordered        = "reordered_packets_per_million"
@@ -24,7 +25,7 @@ const (
 
 var (
 	higherIsBetterKeys = []string{keyTransit, keyChain, keyTCP, keyTransitNoOffload, keyRate}
-	lowerIsBetterKeys  = []string{keyIdleRoundTrip, keyLoadedRoundTrip, keyReordered}
+	lowerIsBetterKeys  = []string{keyTCPCPU, keyIdleRoundTrip, keyLoadedRoundTrip, keyReordered}
 )
 
 type systemResult struct {
