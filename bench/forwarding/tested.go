@@ -65,6 +65,10 @@ func runTestedPoP(ctx context.Context, settings *settings) error {
 	if err := errors.Join(node.ApplyConfig(buildConfiguration(settings.shardCount, settings.memberCount)), node.InstallRoutes(buildRoutes(1))); err != nil {
 		return err
 	}
+	cores, err := harness.ListCores() // A busy PoP pins its threads.
+	if err != nil {
+		return err
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(node)
 	var isUpdating atomic.Bool
@@ -74,7 +78,7 @@ func runTestedPoP(ctx context.Context, settings *settings) error {
 	group.Go(func() error {
 		for input := json.NewDecoder(os.Stdin); ctx.Err() == nil; {
 			var enablesUpdates bool
-			if err := errors.Join(input.Decode(&enablesUpdates), writeStatistics(registry)); err != nil {
+			if err := errors.Join(input.Decode(&enablesUpdates), writeStatistics(registry, cores)); err != nil {
 				return err
 			}
 			isUpdating.Store(enablesUpdates)
@@ -100,14 +104,13 @@ func emulateController(ctx context.Context, node *pop.Node, isUpdating *atomic.B
 	return err
 }
 
-func writeStatistics(registry *prometheus.Registry) error {
+func writeStatistics(registry *prometheus.Registry, cores []string) error {
 	var memory runtime.MemStats
 	var usage syscall.Rusage
 	runtime.ReadMemStats(&memory)
 	families, err := registry.Gather()
-	cores, coresErr := harness.ListCores()
 	stealTime, stealErr := harness.ReadStealTime(cores)
-	if err = errors.Join(err, coresErr, stealErr, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
+	if err = errors.Join(err, stealErr, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
 		return err
 	}
 	totals := statistics{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), stealTime, memory.NumGC, memory.Mallocs, usage.Maxrss, map[string]float64{}}

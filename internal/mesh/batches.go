@@ -16,7 +16,7 @@ const (
 	limitedDatagramSize = link.LimitedMTU - wire.IPv6Overhead
 	// A worker sends its oldest GSO batches when it has more than this many, or bytes of buffers.
 	maxBatchCount = 2048
-	maxBufferSize = 4 << 20
+	maxBufferSize = 12 << 20
 	// A GSO batch of this many records is not held, because the system call is then a small part of its cost.
 	efficientRecordCount = 32
 )
@@ -53,6 +53,7 @@ func (b *outboundBatch) reset(pool *gso.Pool, hop Hop) {
 func (b *outboundBatch) reserveCounters(keys *session.Session, address Address, header wire.Header) {
 	b.keys, b.address, b.header = keys, address, header
 	keys.ReserveCounters(&b.header, b.DatagramCount())
+	b.AssignPayloadIDs(header.Space)
 }
 
 // seal follows reserveCounters, on any goroutine.
@@ -103,7 +104,7 @@ func (s *batchSet) findBatch(hop Hop, valueSize int, dueAt time.Duration) *outbo
 	for found != nil && (found.hop.Peer != hop.Peer || found.hop.Provider != hop.Provider || found.hop.IsExpedited != hop.IsExpedited) {
 		found = found.next
 	}
-	if found == nil || !found.HasRoom(valueSize) {
+	if found == nil || !found.HasRoom(valueSize) || found.hop.usesHomeWorker != hop.usesHomeWorker {
 		if found != nil {
 			found.dueAt = 0 // It must precede its successor.
 		}

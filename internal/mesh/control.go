@@ -1,10 +1,9 @@
 package mesh
 
 import (
-	"time"
-
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/scheduler"
+	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -19,8 +18,13 @@ func (n *Node) countReply() {
 	n.Monitor.Scheduler.Admit(0, nil, scheduler.Request{Priority: scheduler.Periodic, DatagramCount: 1})
 }
 
-// recordQueueingDelay takes the first datagram of a batch. Only expedited ones must not wait.
-func (w *Worker) recordQueueingDelay(first wire.Header, age time.Duration) {
+// recordQueueingDelay measures the first of messages. Only expedited ones must not wait.
+func (w *Worker) recordQueueingDelay(messages []udpio.Message) {
+	if len(messages) == 0 {
+		return
+	}
+	first, _, _ := wire.ParseHeader(messages[0].Data)
+	age := messages[0].Age
 	if first.IsDeferrable {
 		age -= link.SlowTick
 	}

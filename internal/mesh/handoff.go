@@ -172,8 +172,8 @@ func (w *Worker) handleItem(item *handoffItem, value []byte) {
 		w.batches.selectSlot(item.hop.Peer.slotIndex)
 		w.handoff.unblocked |= 1 << item.otherOwner
 	case item.kind == handoffWait:
-		if item.needsGap && item.hop.Peer.role == RoleNeighbor {
-			w.batches.getSlot(item.hop.Peer).pausedUntil = w.now + ownerChangeGap
+		if item.needsGap {
+			w.batches.getSlot(item.hop.Peer).pausedUntil = w.now + steeringChangeGap
 		}
 	case w.now-item.dueAt > maxMessageAge:
 		w.node.Drops.Add(drop.ReceiveOverflow, 1)
@@ -187,6 +187,9 @@ func (w *Worker) handleItem(item *handoffItem, value []byte) {
 
 func (w *Worker) releaseHandoffs() {
 	h := &w.handoff
+	if h.unblocked != 0 && w.output != nil {
+		w.pipeline.FlushBatch() // The next owner must not overtake the pipeline.
+	}
 	for index := range h.unreleased.drain {
 		w.node.workers[index].handoff.queues[w.index].Release()
 	}

@@ -36,7 +36,7 @@ func newHandoffFixture(t *testing.T) *handoffFixture {
 }
 
 func (f *handoffFixture) startInterval(owner int, isBusy func() bool) {
-	f.worker.node.owners[f.peer.slotIndex].Store(f.workers[owner])
+	f.worker.node.owners[f.peer.slotIndex].owner.Store(f.workers[owner])
 	for _, w := range f.workers {
 		w.load.isBusy.Store(isBusy())
 		w.load.intervalStart = w.node.Now()
@@ -85,23 +85,81 @@ func TestOwnerSendsThePacketsOfAllWorkersTogetherWithinTheHoldTime(t *testing.T)
 	}
 }
 
-func TestWorkerSendsToABusyPeerItself(t *testing.T) {
+func TestBacklogExtendsTheHoldTimeUpToALimit(t *testing.T) {
+	for backlog, holdTime := range map[time.Duration]time.Duration{maxHoldTime: maxHoldTime, 3 * maxHoldTime: 3 * maxHoldTime, maxMessageAge: maxHoldTime + maxHoldExtension} {
+		synctest.Test(t, func(t *testing.T) {
+			f, delayed := newHandoffFixture(t), []udpio.Message{{Age: backlog, HasBacklog: true}}
+			f.sendPacket(0, Hop{}, 100)
+			time.Sleep(holdTime - 2*turnInterval)
+			f.workers[0].ProcessBatch(delayed)
+			require.Zero(t, f.countDelivered())
+			time.Sleep(turnInterval)
+			f.workers[0].ProcessBatch(delayed)
+			require.Equal(t, 1, f.countDelivered())
+		})
+	}
+}
+
+// listReceivingWorkers returns the workers of a next PoP that would get the packets sent so far, without consecutive repeats.
+func (f *handoffFixture) listReceivingWorkers() (indexes []int) {
+	for _, message := range f.sent {
+		if !wire.IsExpedited(message.Data) {
+			indexes = append(indexes, udpio.SelectWorker(message.Data, wire.MaxWorkers))
+		}
+	}
+	return slices.Compact(indexes)
+}
+
+func TestSecondWorkerSendsToABusyPeerItselfAfterAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const packetCount = busyPeerSize / 1024
 		f := newHandoffFixture(t)
-		for interval := range 3 {
-			for range packetCount {
-				f.sendPacket(1, Hop{}, 1024)
-			}
-			if f.workers[1].ProcessBatch(nil); interval == 2 {
-				require.Greater(t, f.countDelivered(), 3*packetCount-efficientRecordCount)
-			}
-			for range 8 {
-				time.Sleep(loadInterval / 8)
+		runTurnsFor := func(duration time.Duration) {
+			for range duration / turnInterval {
 				f.runTurns()
+				time.Sleep(turnInterval)
 			}
+		}
+		for interval := range 3 {
+			f.sent = nil
+			for index := range 2 * packetCount {
+				f.sendPacket(1+index%2, Hop{}, 1024)
+			}
+			switch interval {
+			case 1:
+				runTurnsFor(steeringChangeGap)
+				require.Equal(t, []int{0}, f.listReceivingWorkers())
+				runTurnsFor(time.Millisecond)
+				require.Equal(t, []int{0, 2}, f.listReceivingWorkers())
+			case 2:
+				f.workers[2].ProcessBatch(nil)
+				require.Equal(t, []int{2}, f.listReceivingWorkers())
+				require.Greater(t, f.countDelivered(), packetCount-efficientRecordCount)
+			}
+			runTurnsFor(loadInterval)
 			f.startInterval(0, func() bool { return true })
 		}
+	})
+}
+
+func TestOneWorkerOfTheNextPoPReceivesFromEveryOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, random := newHandoffFixture(t), rand.New(rand.NewPCG(1, 0))
+		for range 50 {
+			f.startInterval(random.IntN(len(f.workers)), func() bool { return random.IntN(4) > 0 })
+			for index := range f.workers {
+				f.sendPacket(index, Hop{}, 100)
+			}
+			for range busyPeerSize / 1024 {
+				f.sendPacket(3, Hop{}, 1024)
+			}
+			for range loadInterval / maxBulkHoldTime {
+				time.Sleep(maxBulkHoldTime)
+				f.runTurns()
+			}
+		}
+		require.Len(t, f.listReceivingWorkers(), 1)
+		require.Equal(t, 50*(len(f.workers)+busyPeerSize/1024), f.countDelivered())
 	})
 }
 

@@ -18,7 +18,7 @@ const (
 	minBusyTime     = 250 * time.Millisecond
 	turnInterval    = 200 * time.Microsecond
 	// maxCountedDelay keeps the backlog of one stall from moving many peers.
-	maxCountedDelay = 6 * time.Millisecond
+	maxCountedDelay = 64 * time.Millisecond
 )
 
 // workerLoad measures one worker, in intervals.
@@ -28,14 +28,16 @@ type workerLoad struct {
 	messageCount int
 	delay        time.Duration
 	idleTime     time.Duration
-	busyUntil    time.Duration
+	// previousDelay is the mean of the last interval.
+	previousDelay time.Duration
+	busyUntil     time.Duration
 	// offerCount is how many more sites the worker may offer to others in this interval.
 	offerCount int
 
 	// Other workers read these.
 	_      cpu.CacheLinePad
 	isBusy atomic.Bool
-	// slack is the moving average of idleTime, less the mean delay of messages. Either alone is blind: the
+	// slack is the moving average of idleTime, less the growth of the messages' delay and a part of that delay. The
 	// idle time ends well before a worker is overloaded, and the delay rises only then.
 	slack atomic.Int64
 	_     cpu.CacheLinePad
@@ -61,12 +63,16 @@ func (w *Worker) recordMessages(messages []udpio.Message) {
 	switch isBusy := w.now < m.busyUntil; {
 	case isBusy && !wasBusy:
 		w.node.cores.AddBusy(1)
+		w.node.busyWorkerCount.Add(1)
 	case wasBusy && !isBusy:
 		w.node.cores.AddBusy(-1)
+		w.node.busyWorkerCount.Add(-1)
 	}
 	m.isBusy.Store(w.now < m.busyUntil)
-	slack := min(m.idleTime, loadInterval) - min(m.delay/time.Duration(max(m.messageCount, 1)), maxCountedDelay)
-	m.slack.Store((3*m.slack.Load() + int64(slack)) / 4)
+	delay := min(m.delay/time.Duration(max(m.messageCount, 1)), maxCountedDelay)
+	slack := min(m.idleTime, loadInterval) - (delay - m.previousDelay) - delay/4
+	m.previousDelay = delay
+	m.slack.Store((m.slack.Load() + int64(slack)) / 2)
 	m.intervalStart, m.messageCount, m.delay, m.idleTime, m.offerCount = w.now, 0, 0, 0, offersPerInterval
 }
 

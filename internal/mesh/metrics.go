@@ -14,6 +14,7 @@ var (
 	controlMetric         = prometheus.NewDesc("vasterline_control_datagrams_total", "Datagrams without a customer packet that the scheduler admitted.", []string{"priority"}, nil)
 	refusalsMetric        = prometheus.NewDesc("vasterline_control_refusals_total", "Requests that the scheduler refused.", []string{"priority"}, nil)
 	ceilingMetric         = prometheus.NewDesc("vasterline_control_ceiling_per_second", "The scheduler's rate. It falls while the node lacks CPU time.", nil, nil)
+	busyWorkersMetric     = prometheus.NewDesc("vasterline_busy_workers", "Workers that poll their sockets and hold packets.", nil, nil)
 	rekeysMetric          = prometheus.NewDesc("vasterline_rekeys_total", "Sessions that replaced one with a peer that had not restarted.", nil, nil)
 )
 
@@ -37,4 +38,5 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(falseAlarmsMetric, prometheus.CounterValue, float64(falseAlarmCount))
 	metrics <- prometheus.MustNewConstMetric(hedgesMetric, prometheus.CounterValue, float64(n.hedgeCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(rekeysMetric, prometheus.CounterValue, float64(n.rekeyCount.Load()))
+	metrics <- prometheus.MustNewConstMetric(busyWorkersMetric, prometheus.GaugeValue, float64(n.busyWorkerCount.Load()))
 }

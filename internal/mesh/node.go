@@ -26,6 +26,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh/affinity"
 	"vasterline.dev/vasterline/internal/mesh/pipeline"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -70,14 +71,16 @@ type Node struct {
 	timerQueues []*timerQueue
 	sessions    sessionTable
 	handshaker  *handshaker
-	// owners is indexed by Peer.slotIndex. It is nil with one receiving worker, and an element is nil until it first moves.
-	owners *[slotCount]atomic.Pointer[Worker]
+	// owners is indexed by Peer.slotIndex. It is nil with one receiving worker.
+	owners *[slotCount]ownership
 	// polledPortVersion is the link.Monitor.PortVersion for which all links have been polled.
 	polledPortVersion atomic.Uint64
 	createdPeerCount  atomic.Uint32
 	rekeyCount        atomic.Uint64
 	hedgeCount        atomic.Uint64
 	cores             pipeline.Cores
+	cpus              *affinity.Table
+	busyWorkerCount   atomic.Int32
 
 	peersMutex sync.Mutex
 	peers      map[peerKey]*Peer
@@ -96,6 +99,7 @@ func NewNode(options Options) *Node {
 		random:      random,
 		bootID:      random.Uint32(),
 		cores:       pipeline.Cores{Count: runtime.GOMAXPROCS(0)},
+		cpus:        affinity.NewTable(len(options.Conns)),
 		startTime:   time.Now(),
 		clockOrigin: time.Hour + time.Duration(random.Uint32())*time.Microsecond,
 		sessions:    newSessionTable(options.AdmitPeer != nil),
@@ -107,7 +111,7 @@ func NewNode(options Options) *Node {
 		node.timerQueues = append(node.timerQueues, queue)
 	}
 	if len(options.Conns) > 1 {
-		node.owners = new([slotCount]atomic.Pointer[Worker])
+		node.owners = new([slotCount]ownership)
 	}
 	node.handshaker = newHandshaker(node)
 	return node

@@ -1,7 +1,7 @@
 package mesh
 
 import (
-	"encoding/binary"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/session"
@@ -21,42 +21,65 @@ type Record struct {
 	Value []byte
 }
 
-// prefetcher holds the intermediate results of those loops.
+// prefetcher holds the intermediate results of those loops. Each reads only what an earlier one has requested.
 type prefetcher struct {
 	sessions [vectorSize]*peerSession
-	keys     [vectorSize]session.KeyReference
+	keys     [2 * vectorSize]session.KeyReference
 	records  []Record
+	peers    []*Peer
 }
 
+var (
+	forwardingFields = prefetch.SelectFields(func(p *Peer) (_, _ any) { return &p.Owner, &p.line })
+	accountingFields = prefetch.SelectFields(func(p *Peer) (_, _ any) { return &p.Owner, &p.timer })
+	addressFields    = prefetch.SelectFields(func(p *Peer) (_, _ any) { return &p.addresses[0], &p.addresses[0] })
+	sessionFields    = prefetch.SelectFields(func(s *peerSession) (_, _ any) { return &s.Session, &s.delayFloors })
+)
+
 func (p *Peer) prefetchPath(provider wire.ProviderID) {
-	prefetch.Fields(&p.Owner, &p.timer)
-	prefetch.Value(&p.addresses[provider])
+	accountingFields.Load(p)
+	addressFields.LoadElement(p, int(provider))
 }
 
 // prefetchMessages takes up to vectorSize messages that are about to be decoded.
 func (p *prefetcher) prefetchMessages(table *sessionTable, messages []udpio.Message) {
-	sessions := p.sessions[:len(messages)]
+	var headers [vectorSize]wire.Header
+	for index := range messages {
+		prefetch.ForRead(messages[index].Data[:0])
+	}
+	for index := range messages {
+		headers[index], _, _ = wire.ParseHeader(messages[index].Data)
+		prefetch.Line(table.getBucket(headers[index].Session))
+	}
+	for index := range messages {
+		sessionFields.Load(table.getBucket(headers[index].Session).Load())
+	}
+	sessions, keys := p.sessions[:len(messages)], p.keys[:0]
 	for index := range sessions {
-		if data := messages[index].Data; len(data) >= wire.HeaderSize {
-			sessions[index] = table.findSession(binary.BigEndian.Uint32(data[wire.SessionOffset:]))
+		header := &headers[index]
+		if sessions[index] = table.findSession(header.Session); sessions[index] != nil {
+			sessions[index].peer.prefetchPath(header.Provider)
+			keys = append(keys, sessions[index].FindDatagramKey(true, header.Provider, header.Space))
 		}
+	}
+	for _, key := range keys {
+		key.PrefetchCounters()
+	}
+	for _, found := range sessions {
+		if found != nil {
+			prefetch.Value(found.peer.link)
+		}
+	}
+	for _, key := range keys {
+		key.PrefetchCipher()
 	}
 	for index, found := range sessions {
 		if found != nil {
-			provider, space := wire.ParseSequenceSpace(messages[index].Data)
-			found.peer.prefetchPath(provider)
-			prefetch.Line(&found.Remote)
-			p.keys[index] = found.PrefetchKey(true, provider, space)
-		}
-	}
-	for index, found := range sessions {
-		if found != nil {
-			provider, _ := wire.ParseSequenceSpace(messages[index].Data)
-			p.keys[index].PrefetchCipher()
-			found.peer.link.PrefetchReception(provider)
+			found.peer.link.PrefetchReception(headers[index].Provider)
 		}
 	}
 	clear(sessions)
+	clear(keys)
 }
 
 func (p *prefetcher) prefetchRecords(handler RecordPrefetcher, datagrams []decodedDatagram) {
@@ -80,16 +103,25 @@ func (p *prefetcher) prefetchBatches(workerIndex int, batches []*outboundBatch) 
 		prefetch.Value(batch)
 		batch.hop.Peer.prefetchPath(batch.hop.Provider)
 	}
-	for index, batch := range batches {
-		if keys := batch.hop.Peer.CurrentSession(); keys != nil {
-			prefetch.Line(&keys.Remote)
-			p.keys[index] = keys.PrefetchKey(false, batch.hop.Provider, wire.NewSequenceSpace(workerIndex, batch.hop.IsExpedited))
-		}
+	for _, batch := range batches {
+		prefetch.Line(batch.hop.Peer.current.Load())
+		prefetch.Value(batch.hop.Peer.link)
 	}
-	for index, batch := range batches {
-		p.keys[index].PrefetchCipher()
+	keys := p.keys[:0]
+	for _, batch := range batches {
+		space := wire.NewSequenceSpace(workerIndex, batch.hop.IsExpedited)
+		keys = append(keys, batch.hop.Peer.CurrentSession().FindDatagramKey(false, batch.hop.Provider, space), batch.GetPayloadKeys().FindPayloadKey(false, space))
+	}
+	for _, key := range keys {
+		key.PrefetchCounters()
+	}
+	for _, batch := range batches {
 		batch.hop.Peer.link.PrefetchSend(batch.hop.Provider)
 	}
+	for _, key := range keys {
+		key.PrefetchCipher()
+	}
+	clear(keys)
 }
 
 // prefetchPolls takes up to vectorSize peers that are about to be polled.
@@ -99,9 +131,37 @@ func prefetchPolls(peers []*Peer) {
 	}
 	for _, peer := range peers {
 		prefetch.Value(peer.current.Load())
+		prefetch.Line(peer.sessions.Load())
+		prefetch.Value(peer.link)
+	}
+	for _, peer := range peers {
+		prefetch.ForRead(peer.listSessions())
 		peer.link.PrefetchPoll()
 	}
 }
 
-// PrefetchSlot starts to load what the worker needs to queue a packet for peer.
-func (w *Worker) PrefetchSlot(peer *Peer) { prefetch.Line(w.batches.getSlot(peer)) }
+// PrefetchPeers starts to load what the worker needs to queue a packet for each of peers.
+func (w *Worker) PrefetchPeers(peers []*Peer) {
+	for _, peer := range peers {
+		forwardingFields.Load(peer)
+	}
+	for _, peer := range peers {
+		prefetch.Line(w.batches.getSlot(peer))
+	}
+}
+
+// PrefetchUplinks is PrefetchPeers for the best peer of each of sets. None may be empty.
+func (w *Worker) PrefetchUplinks(sets []*UplinkSet) {
+	for _, set := range sets {
+		prefetch.Line(set)
+	}
+	for _, set := range sets {
+		prefetch.Line(set.ranking.Load())
+	}
+	peers := w.prefetcher.peers
+	for _, set := range sets {
+		peers = append(peers, set.GetBestPeer())
+	}
+	w.PrefetchPeers(peers)
+	w.prefetcher.peers = slices.Delete(peers, 0, len(peers))
+}

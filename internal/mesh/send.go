@@ -19,6 +19,8 @@ const (
 	// expedited for up to this long, and those to one peer share a send (journal/peer-owners.md).
 	maxHoldTime     = 2 * time.Millisecond
 	maxBulkHoldTime = 4 * time.Millisecond
+	// A worker with a longer backlog extends that by the excess, because fewer sends are its only way to catch up.
+	maxHoldExtension = 14 * time.Millisecond
 )
 
 // Hop says where and how to send a record.
@@ -33,6 +35,8 @@ type Hop struct {
 	IsBulk bool
 	// DSCP is for the outer header. A datagram has the highest of its records.
 	DSCP uint8
+	// usesHomeWorker is for wire.Header.
+	usesHomeWorker bool
 }
 
 func (h Hop) getAckRequest() wire.AckRequest {
@@ -48,6 +52,7 @@ func (h Hop) getAckRequest() wire.AckRequest {
 // BeginRecord returns the space for a record's value, which the caller fills before EndRecord.
 func (w *Worker) BeginRecord(hop Hop, recordType wire.RecordType, valueSize int) []byte {
 	if hop.IsExpedited || !hop.IsTraffic {
+		hop.usesHomeWorker = !hop.IsExpedited && w.usesHomeWorker(hop.Peer)
 		return w.beginOwnRecord(hop, recordType, valueSize, 0)
 	}
 	holdTime := maxHoldTime
@@ -56,7 +61,8 @@ func (w *Worker) BeginRecord(hop Hop, recordType wire.RecordType, valueSize int)
 	}
 	// The turn that sends the record may start a turnInterval after it is due.
 	dueAt := w.now + min(holdTime-turnInterval, w.holdLimit)
-	if owner := w.selectOwner(hop.Peer, valueSize); owner != w.index || w.handoff.hasOwnBacklog {
+	owner := w.selectOwner(hop.Peer, valueSize)
+	if hop.usesHomeWorker = w.usesHomeWorker(hop.Peer); owner != w.index || w.handoff.hasOwnBacklog {
 		return w.beginHandoff(owner, handoffItem{hop: hop, recordType: recordType, dueAt: dueAt}, valueSize)
 	}
 	return w.beginOwnRecord(hop, recordType, valueSize, dueAt)
@@ -82,7 +88,7 @@ func (w *Worker) EndSealedRecord(keys *session.Session) {
 	case keys == nil:
 		batch.EndRecord()
 	default:
-		batch.EndSealedRecord(keys, w.SequenceSpace(batch.hop.IsExpedited))
+		batch.EndSealedRecord(keys)
 	}
 }
 
@@ -108,6 +114,18 @@ func (w *Worker) Flush() { w.sendBatches(link.Never, len(w.batches.held)) }
 func (w *Worker) sendBatches(limit time.Duration, maxCount int) time.Duration {
 	nextDueAt := w.batches.selectDue(limit, maxCount)
 	w.sendDueBatches()
+	return nextDueAt
+}
+
+// sendHeldBatches sends up to maxSendsPerTurn GSO batches that are due, and returns when the next one is.
+func (w *Worker) sendHeldBatches() time.Duration {
+	const sendsPerStep = maxSendsPerTurn / 4
+	limit := w.now - w.holdExtension
+	nextDueAt := w.sendBatches(limit, sendsPerStep)
+	for sentCount := sendsPerStep; nextDueAt <= limit && sentCount < maxSendsPerTurn; sentCount += sendsPerStep {
+		w.serveExpedited()
+		nextDueAt = w.sendBatches(limit, sendsPerStep)
+	}
 	return nextDueAt
 }
 
@@ -184,11 +202,12 @@ func (w *Worker) finishBatch(batch *outboundBatch) bool {
 	}
 	w.startTimer(peer, pollAt)
 	batch.reserveCounters(keys, address, wire.Header{
-		AckRequest:   max(hop.getAckRequest(), batch.probeRequest),
-		IsDeferrable: batch.isDeferrable,
-		Provider:     hop.Provider,
-		Space:        w.SequenceSpace(hop.IsExpedited),
-		SendTime:     wire.NewTimestamp(w.now),
+		AckRequest:     max(hop.getAckRequest(), batch.probeRequest),
+		IsDeferrable:   batch.isDeferrable,
+		UsesHomeWorker: hop.usesHomeWorker,
+		Provider:       hop.Provider,
+		Space:          w.SequenceSpace(hop.IsExpedited),
+		SendTime:       wire.NewTimestamp(w.now),
 	})
 	return true
 }

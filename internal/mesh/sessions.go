@@ -36,20 +36,21 @@ type peerSession struct {
 	*session.Session
 	peer *Peer
 	// index is Local.Index, and next chains the sessions of one bucket of the sessionTable.
-	index uint32
-	next  atomic.Pointer[peerSession]
+	index      uint32
+	next       atomic.Pointer[peerSession]
+	lastUsedAt time.Duration
+	// Each datagram needs the fields up to delayFloors.
+	delayFloors [wire.MaxProviders]delayFloor
 	// isConfirmed means that the peer is known to hold the keys.
 	isConfirmed bool
 	createdAt   time.Duration
 	confirmedAt time.Duration
 	rekeyAt     time.Duration
-	lastUsedAt  time.Duration
 	// A responder keeps both messages, to answer a retransmission without computing anything.
 	initiation string
 	response   []byte
 
 	splitRecords reassembler
-	delayFloors  [wire.MaxProviders]delayFloor
 }
 
 // sessionTable finds the session or handshake that a datagram belongs to.
@@ -76,9 +77,13 @@ func newSessionTable(hasManyPeers bool) sessionTable {
 	}
 }
 
+func (t *sessionTable) getBucket(index uint32) *atomic.Pointer[peerSession] {
+	return &t.buckets[int(index>>8)&(len(t.buckets)-1)] // These bits are random.
+}
+
 // findPointer returns the pointer to the session with index, or the nil one that ends its bucket.
 func (t *sessionTable) findPointer(index uint32) (*atomic.Pointer[peerSession], *peerSession) {
-	pointer := &t.buckets[int(index>>8)&(len(t.buckets)-1)] // These bits are random.
+	pointer := t.getBucket(index)
 	for {
 		found := pointer.Load()
 		if found == nil || found.index == index {
@@ -129,6 +134,9 @@ func (p *Peer) CurrentSession() *session.Session {
 
 // FindSession returns the session that opens the peer's payloads with wire.PayloadID.Key, or nil.
 func (p *Peer) FindSession(keyID uint8) *session.Session {
+	if current := p.CurrentSession(); current != nil && uint8(current.Local.Index) == keyID {
+		return current // The list would cost two cache misses.
+	}
 	for _, candidate := range p.listSessions() {
 		if uint8(candidate.Local.Index) == keyID {
 			return candidate.Session

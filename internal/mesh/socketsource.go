@@ -16,8 +16,6 @@ type socketSource struct {
 	worker *Worker
 	// buffers is nil for a Conn with one set of buffers.
 	buffers udpio.BufferSelector
-	// pacer is nil for a Conn without real sockets.
-	pacer   udpio.Pacer
 	wakeAt  time.Duration
 	batches [pipeline.MaxGoroutines]socketBatch
 }
@@ -32,7 +30,7 @@ type socketBatch struct {
 func (w *Worker) run() error {
 	source := &socketSource{worker: w}
 	source.buffers, _ = w.conn.(udpio.BufferSelector)
-	source.pacer, _ = w.conn.(udpio.Pacer)
+	w.pacer, _ = w.conn.(udpio.Pacer)
 	return w.RunSource(source)
 }
 
@@ -60,11 +58,20 @@ func (s *socketSource) receiveMessages(mayWait bool) ([]udpio.Message, error) {
 	if !mayWait { // Another pipeline goroutine may be using the worker.
 		return w.conn.Receive(0)
 	}
+	if w.pacer != nil && int(w.node.busyWorkerCount.Load()) == len(w.node.timerQueues) {
+		w.node.cpus.PinThread(w.now)
+	} else {
+		w.node.cpus.ReleaseThreads()
+	}
 	timeout := s.wakeAt - w.node.Now()
 	switch {
+	case w.pacer != nil && w.load.isBusy.Load():
+		interval := turnInterval
+		if timeout <= 0 || len(w.duePeers) > 0 {
+			interval = 0
+		}
+		w.load.idleTime += w.pacer.PauseBetweenReads(interval, w.load.maySleep())
 	case timeout <= 0 || len(w.duePeers) > 0:
-	case s.pacer != nil && w.load.isBusy.Load():
-		w.load.idleTime += s.pacer.PauseBetweenReads(turnInterval, w.load.maySleep())
 	default:
 		w.handoff.isWaiting.Store(true)
 		defer w.handoff.isWaiting.Store(false)

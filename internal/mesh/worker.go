@@ -17,7 +17,7 @@ import (
 
 const (
 	maxSleep = time.Minute
-	// maxSendsPerTurn bounds the time that expedited packets wait for the GSO batches of others.
+	// maxSendsPerTurn bounds the time that timers and received messages wait for sends.
 	maxSendsPerTurn = 64
 )
 
@@ -57,9 +57,11 @@ type RecordPrefetcher interface {
 
 // Worker holds buffers and sequence spaces that one goroutine uses at a time.
 type Worker struct {
-	node    *Node
-	index   int
-	conn    udpio.Conn
+	node  *Node
+	index int
+	conn  udpio.Conn
+	// pacer is nil for a Conn without real sockets.
+	pacer   udpio.Pacer
 	handler Handler
 	// backbone is nil in an edge.
 	backbone BackboneHandler
@@ -74,9 +76,13 @@ type Worker struct {
 
 	// holdLimit bounds the time for which the packets of this batch are held.
 	holdLimit time.Duration
-	load      workerLoad
-	handoff   handoff
-	backlog   backlogList
+	// holdExtension is added to that time during a backlog.
+	holdExtension time.Duration
+	// expeditedReadAt is when the worker last read its expedited sockets.
+	expeditedReadAt time.Duration
+	load            workerLoad
+	handoff         handoff
+	backlog         backlogList
 
 	pipeline pipeline.Pipeline
 	// output takes the GSO batches that are not expedited, while the pipeline has several goroutines.
@@ -127,6 +133,9 @@ func (w *Worker) SequenceSpace(isExpedited bool) wire.SequenceSpace {
 	return wire.NewSequenceSpace(w.index, isExpedited)
 }
 
+// IsBusy reports whether the worker runs a batch at least every few milliseconds, without being woken.
+func (w *Worker) IsBusy() bool { return w.load.isBusy.Load() }
+
 // Wake makes the worker run a batch soon. Any goroutine may call it.
 func (w *Worker) Wake() { w.conn.Wake() }
 
@@ -144,9 +153,33 @@ func (w *Worker) ProcessBatch(messages []udpio.Message) time.Duration {
 		for vector := range slices.Chunk(part, vectorSize) {
 			w.decodeVector(vector)
 			w.handleMessages(vector, &w.decoder, receivedAt)
+			if expeditedCount -= len(vector); expeditedCount <= 0 {
+				w.serveExpedited()
+			}
 		}
 	}
 	return w.finishTurn()
+}
+
+// serveExpedited runs between the steps of a busy worker's turn, which can take milliseconds. The turn
+// must have handled its own expedited messages.
+func (w *Worker) serveExpedited() {
+	// Beside other pipeline goroutines, one of them may be reading.
+	if w.pacer == nil || w.output != nil || !w.load.isBusy.Load() {
+		return
+	}
+	if w.now = w.node.Now(); w.now-w.expeditedReadAt < turnInterval {
+		return
+	}
+	messages := w.pacer.ReceiveExpedited()
+	w.now = w.node.Now()
+	w.expeditedReadAt = w.now
+	w.recordQueueingDelay(messages)
+	for vector := range slices.Chunk(messages, vectorSize) {
+		w.decodeVector(vector)
+		w.handleMessages(vector, &w.decoder, w.expeditedReadAt)
+	}
+	w.load.messageCount += len(messages)
 }
 
 func (w *Worker) decodeVector(messages []udpio.Message) {
@@ -172,24 +205,22 @@ func (w *Worker) beginTurn(messages []udpio.Message) {
 			backlog = max(backlog, messages[index].Age)
 		}
 	}
-	if len(messages) > 0 {
-		first, _, _ := wire.ParseHeader(messages[0].Data)
-		w.recordQueueingDelay(first, messages[0].Age)
-	}
+	w.recordQueueingDelay(messages)
 	if w.now-w.batchStartedAt > maxMessageAge {
 		w.discardHeldBatches()
 	}
 	// A worker that is late for its timers may have stalled between the reads of two sockets.
 	w.readAt = min(max(time.Duration(w.timers.wakeAt.Load()), w.batchStartedAt), w.now-backlog)
-	w.batchStartedAt = w.now
+	w.batchStartedAt, w.expeditedReadAt = w.now, w.now
 	if w.backbone != nil {
 		w.recordMessages(messages)
 	}
 	// A slow core has a backlog before it is busy, and may hold packets for as long as that delays them.
-	if w.holdLimit = backlog; w.output != nil {
+	if w.holdLimit, w.holdExtension = backlog, 0; w.output != nil {
 		w.holdLimit = 0 // The GSO batches are long already.
 	} else if w.load.isBusy.Load() {
 		w.holdLimit = maxBulkHoldTime
+		w.holdExtension = min(max(backlog-maxHoldTime, 0), maxHoldExtension)
 	}
 }
 
@@ -210,8 +241,9 @@ func (w *Worker) finishTurn() time.Duration {
 		wakeAt = min(wakeAt, link.RoundUpToSlowTick(w.now))
 	}
 	w.publishHandoffs()
+	w.serveExpedited()
 	hasMore := w.takeHandoffs()
-	sendAt := w.sendBatches(w.now, maxSendsPerTurn)
+	sendAt := w.sendHeldBatches()
 	if w.releaseHandoffs(); hasMore {
 		sendAt = w.now
 	}

@@ -5,7 +5,6 @@ import (
 
 	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
@@ -49,15 +48,6 @@ func (w *worker) RecordSend(hop mesh.Hop, wireBytes int) (portOffset uint32, isO
 		return w.node.capacity.RecordSend(w.Now(), receiver.capacity, hop.Provider, wireBytes)
 	}
 	return 0, false
-}
-
-// RecordReception implements mesh.BackboneHandler.
-func (w *worker) RecordReception(peer *mesh.Peer, reception link.Reception) (isCongested bool) {
-	if sender, ok := peer.Owner.(*memberLink); ok {
-		isCongested = w.node.capacity.RecordReception(sender.capacity, &reception, w.loadRecords, w)
-	}
-	w.loadRecords = capacity.Records{}
-	return isCongested
 }
 
 func (w *worker) handlePortOffset(value []byte) drop.Reason {

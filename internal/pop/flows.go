@@ -46,8 +46,6 @@ type flowTable struct {
 	generation        uint64
 	config            *snapshot
 	trackerGeneration uint64
-	// These are the intermediate results of PrefetchRecords.
-	ingresses, egresses flowVector
 }
 
 // classifyFlow returns the decision on w.flow from the site source. entry is valid for policy.Forward.

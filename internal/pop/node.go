@@ -60,6 +60,8 @@ type Node struct {
 	tracker   *failover.Tracker
 	routers   *wireguard.Server
 	capacity  capacity.Node
+	// isFolding is set while a worker passes its receptionBuffer for a provider to capacity.
+	isFolding [wire.MaxProviders]atomic.Bool
 	// exchange is nil without SpreadConfig.
 	exchange *spread.Exchange[*mesh.Peer]
 

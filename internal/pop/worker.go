@@ -59,10 +59,12 @@ type worker struct {
 	notices  scheduler.Notices
 
 	flows          flowTable
+	prefetched     prefetchState
 	delayed        qos.DelayQueue[delayedPacket]
 	demotedCounter trafficCounter
 	// loadRecords is of the datagrams being received.
 	loadRecords capacity.Records
+	receptions  [wire.MaxProviders]receptionBuffer
 
 	tasks    chan func()
 	hasTasks atomic.Bool
@@ -169,7 +171,7 @@ func (w *worker) FinishBatch() time.Duration {
 	}
 	w.demotedCounter.publish()
 	w.usage.Publish()
-	wakeAt := w.sendDelayedPackets()
+	wakeAt := min(w.sendDelayedPackets(), w.foldDueReceptions())
 	if w != w.node.workers[0] {
 		return wakeAt
 	}

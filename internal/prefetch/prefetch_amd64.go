@@ -1,9 +1,7 @@
 package prefetch
 
-import "unsafe"
+//go:noescape
+func loadShared(start, size uintptr)
 
 //go:noescape
-func loadShared(start unsafe.Pointer, size uintptr)
-
-//go:noescape
-func loadExclusive(start unsafe.Pointer, size uintptr)
+func loadExclusive(start, size uintptr)

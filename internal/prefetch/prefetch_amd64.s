@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func loadShared(start unsafe.Pointer, size uintptr)
+// func loadShared(start, size uintptr)
 TEXT ·loadShared(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX
@@ -14,7 +14,7 @@ nextLine:
 	JB   nextLine
 	RET
 
-// func loadExclusive(start unsafe.Pointer, size uintptr)
+// func loadExclusive(start, size uintptr)
 TEXT ·loadExclusive(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX

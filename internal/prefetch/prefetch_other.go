@@ -2,7 +2,5 @@
 
 package prefetch
 
-import "unsafe"
-
-func loadShared(unsafe.Pointer, uintptr)    {}
-func loadExclusive(unsafe.Pointer, uintptr) {}
+func loadShared(uintptr, uintptr)    {}
+func loadExclusive(uintptr, uintptr) {}

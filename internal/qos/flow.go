@@ -98,19 +98,20 @@ func (f *flow) measureRate(now time.Duration) {
 // between calls of AdmitPacket. It may be zero, outdated, or that of another flow.
 type FlowReference struct{ flow *flow }
 
+var (
+	admissionFields = prefetch.SelectFields(func(f *flow) (_, _ any) { return &f.flowKey, &f.isFlooding })
+	workerFields    = prefetch.SelectFields(func(s *routeState) (_, _ any) { return &s.workers[0], &s.workers[0] })
+)
+
 // Prefetch starts to load what AdmitPacket needs of the flow.
-func (r FlowReference) Prefetch() {
-	if r.flow != nil {
-		prefetch.Fields(&r.flow.flowKey, &r.flow.isFlooding)
-	}
-}
+func (r FlowReference) Prefetch() { admissionFields.Load(r.flow) }
 
 // PrefetchRoute follows Prefetch, for the route of the flow.
 func (r FlowReference) PrefetchRoute(workerIndex int) {
 	if r.flow != nil {
 		state := r.flow.route.Load()
 		prefetch.Line(state)
-		prefetch.Line(&state.workers[workerIndex].creditBytes)
+		workerFields.LoadElement(state, workerIndex)
 	}
 }
 

@@ -5,25 +5,55 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// KeyReference locates a key for prefetching. The zero value is a key that has not been derived.
-type KeyReference struct{ key *spaceKey }
+// KeyReference locates a key for prefetching. Finding it, PrefetchCounters and PrefetchCipher each read
+// only what the previous step has started to load. The zero value is no key.
+type KeyReference struct {
+	table   *keyTable
+	purpose uint8
+	space   wire.SequenceSpace
+}
 
-// PrefetchKey starts to load the counters of the key for datagrams on provider in space.
-func (s *Session) PrefetchKey(isInbound bool, provider wire.ProviderID, space wire.SequenceSpace) (found KeyReference) {
+var spaceFields = prefetch.SelectFields(func(t *keyTable) (_, _ any) { return &t.spaces[0], &t.spaces[0] })
+
+// FindDatagramKey returns the key for datagrams on provider in space. s may be nil.
+func (s *Session) FindDatagramKey(isInbound bool, provider wire.ProviderID, space wire.SequenceSpace) KeyReference {
+	if s == nil {
+		return KeyReference{}
+	}
 	table := &s.outbound
 	if isInbound {
 		table = &s.inbound
 	}
-	if keys := table.spaces[space].Load(); keys != nil {
-		found.key = keys[provider].Load()
-		prefetch.Value(found.key)
+	prefetch.Line(s)
+	spaceFields.LoadElement(table, int(space))
+	return KeyReference{table, uint8(provider), space}
+}
+
+// FindPayloadKey returns the key for payloads in space. s may be nil.
+func (s *Session) FindPayloadKey(isInbound bool, space wire.SequenceSpace) KeyReference {
+	return s.FindDatagramKey(isInbound, payloadPurpose, space)
+}
+
+func (r KeyReference) findKey() *spaceKey {
+	if r.table == nil {
+		return nil
 	}
-	return found
+	if keys := r.table.spaces[r.space].Load(); keys != nil {
+		return &keys[r.purpose]
+	}
+	return nil
+}
+
+// PrefetchCounters starts to load the counter and the replay window.
+func (r KeyReference) PrefetchCounters() {
+	if key := r.findKey(); key != nil {
+		prefetch.Value(key)
+	}
 }
 
 // PrefetchCipher starts to load the round keys and tables.
 func (r KeyReference) PrefetchCipher() {
-	if r.key != nil {
-		r.key.aeadState.Load()
+	if key := r.findKey(); key != nil && key.isDerived.Load() {
+		prefetch.Target(key.aead)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"vasterline.dev/vasterline/internal/prefetch"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -38,28 +37,37 @@ type Session struct {
 
 type keyTable struct {
 	secret [32]byte
-	spaces [wire.SpaceCount]atomic.Pointer[[purposeCount]atomic.Pointer[spaceKey]]
+	spaces [wire.SpaceCount]atomic.Pointer[[purposeCount]spaceKey]
 }
 
 // spaceKey is one AES-128-GCM key. The mutex guards window, and a sequence space's owner nextCounter.
 type spaceKey struct {
 	mutex       sync.Mutex
+	isDerived   atomic.Bool
 	aead        cipher.AEAD
-	aeadState   prefetch.Object
 	nextCounter uint64
 	window      Window
 }
 
 func (t *keyTable) getKey(purpose uint8, space wire.SequenceSpace) *spaceKey {
+	if keys := t.spaces[space].Load(); keys != nil && keys[purpose].isDerived.Load() {
+		return &keys[purpose]
+	}
+	return t.deriveKey(purpose, space)
+}
+
+func (t *keyTable) deriveKey(purpose uint8, space wire.SequenceSpace) *spaceKey {
 	if t.spaces[space].Load() == nil {
-		t.spaces[space].CompareAndSwap(nil, new([purposeCount]atomic.Pointer[spaceKey]))
+		t.spaces[space].CompareAndSwap(nil, new([purposeCount]spaceKey))
 	}
-	slot := &t.spaces[space].Load()[purpose]
-	if slot.Load() == nil {
-		aead := deriveAEAD(t.secret[:], purpose, space)
-		slot.CompareAndSwap(nil, &spaceKey{aead: aead, aeadState: prefetch.FindObject(aead)})
+	key := &t.spaces[space].Load()[purpose]
+	key.mutex.Lock()
+	defer key.mutex.Unlock()
+	if key.aead == nil {
+		key.aead = deriveAEAD(t.secret[:], purpose, space)
+		key.isDerived.Store(true)
 	}
-	return slot.Load()
+	return key
 }
 
 func deriveAEAD(secret []byte, purpose uint8, space wire.SequenceSpace) cipher.AEAD {
@@ -77,7 +85,7 @@ func must[T any](value T, err error) T {
 
 // takeCounters returns the first of count unused counters.
 func (k *spaceKey) takeCounters(count int) uint64 {
-	// At 10 million packets a second this takes 325 days without a rekey.
+	// At 10 million packets a second this takes 162 days without a rekey.
 	if k.nextCounter += uint64(count); k.nextCounter > wire.MaxCounter {
 		panic("session: counter exhausted")
 	}

@@ -37,7 +37,9 @@ type socketConn struct {
 	// sockets has the deferrable socket of each address, if any, then the expedited ones, and then the others.
 	sockets []*mmsg.Socket
 	// deferrable holds the sockets that poller does not watch.
-	deferrable   []unix.PollFd
+	deferrable []unix.PollFd
+	// expedited holds those and the expedited ones.
+	expedited    []unix.PollFd
 	readyIndexes []int
 	poller       *mmsg.Poller
 	mailbox      mailbox
@@ -47,6 +49,7 @@ type socketConn struct {
 	// batchBuffers is the selected one of bufferSets.
 	*batchBuffers
 	bufferSets                  []*batchBuffers
+	expeditedBuffers            batchBuffers
 	queues                      []queueState // by socket
 	hasBacklog                  bool         // a socket may have more messages than the last Receive read
 	hasPending                  bool         // the last Receive did not return all that it read
@@ -107,8 +110,7 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 		return nil, err
 	}
 	now := c.poller.PollTime
-	clockStep := time.Duration(now.UnixNano()-c.lastWakeTime.UnixNano()) - now.Sub(c.lastWakeTime)
-	c.hasClockStepped = clockStep.Abs() > minClockStep || c.hasClockStepped && c.hasBacklog
+	c.hasClockStepped = c.detectClockStep(now) || c.hasClockStepped && c.hasBacklog
 	c.lastWakeTime, c.hasBacklog, c.needsBuffers = now, false, false
 	firstOrdinaryIndex := len(c.sockets) - len(c.group.addresses)
 	c.pendingStorage, c.spareStorage = retainPending(c.spareStorage[:0], c.queues), c.pendingStorage
@@ -120,19 +122,28 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	}
 	c.messages = mergePending(c.messages, c.queues[:firstOrdinaryIndex], now)
 	c.messages = mergePending(c.messages, c.queues[firstOrdinaryIndex:], now)
+	// A worker that keeps up with WakeInterval parks after this batch, so it needs no handoff.
+	if batchSize := c.finishBatch(); delay == 0 || c.hasBacklog {
+		c.poller.RecordBatch(len(c.messages), batchSize)
+	}
+	return c.messages, nil
+}
+
+func (c *socketConn) detectClockStep(now time.Time) bool {
+	return (time.Duration(now.UnixNano()-c.lastWakeTime.UnixNano()) - now.Sub(c.lastWakeTime)).Abs() > minClockStep
+}
+
+// finishBatch sets the ages of the merged messages, and returns their total size.
+func (c *socketConn) finishBatch() (batchSize int) {
 	c.hasPending = slices.ContainsFunc(c.queues, func(queue queueState) bool { return queue.mergedCount < len(queue.pending) })
 	// Ages that left out the time spent reading would lengthen every path into a busy node.
-	batchSize, readEndTime := 0, time.Now()
+	readEndTime := time.Now()
 	for index := range c.messages {
 		message := &c.messages[index]
 		batchSize += len(message.Data)
 		message.Age = c.computeAge(readEndTime, message.receiveTime)
 	}
-	// A worker that keeps up with WakeInterval parks after this batch, so it needs no handoff.
-	if delay == 0 || c.hasBacklog {
-		c.poller.RecordBatch(len(c.messages), batchSize)
-	}
-	return c.messages, nil
+	return batchSize
 }
 
 // readByPriority leaves only one buffer per address to ordinary messages while expedited ones have a

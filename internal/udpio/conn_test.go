@@ -107,7 +107,7 @@ func TestEachSequenceSpaceReachesItsWorker(t *testing.T) {
 	}
 	var mixedGSOBatch []byte
 	for range MaxSegmentCount {
-		datagram := buildDatagram(wire.Header{Session: random.Uint32(), Space: wire.SequenceSpace(random.IntN(wire.SpaceCount)), Provider: 7}, 100)
+		datagram := buildDatagram(wire.Header{Session: random.Uint32(), Space: wire.SequenceSpace(random.IntN(wire.SpaceCount)), Provider: 7, UsesHomeWorker: random.IntN(2) == 0}, 100)
 		mixedGSOBatch = append(mixedGSOBatch, datagram...)
 		sendDatagram(t, sender, remote, datagram)
 	}
@@ -190,6 +190,37 @@ func TestExpeditedDatagramPassesOverflowingSocket(t *testing.T) {
 	collectDatagrams(t, 1, receiver)
 	require.Positive(t, receiver.OverflowCount())
 	require.EqualValues(t, floodCount-bulkCount, receiver.OverflowCount())
+}
+
+func TestReceiveExpeditedKeepsTheBatchAndTheOrder(t *testing.T) {
+	const count = 100
+	receiver, sender := openConns(t, Options{SeparateExpedited: true}, loopbackIPv4, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
+	waitForTimestamps(t, receiver)
+	for counter := range uint64(2 * count) {
+		header := wire.Header{Space: wire.NewSequenceSpace(0, counter%2 == 1), Counter: counter / 2}
+		sendDatagram(t, sender, receiver.LocalAddresses()[counter/30%2], buildDatagram(header, 100))
+	}
+	var receivedCounts [2]uint64
+	checkOrder := func(messages []Message, space wire.SequenceSpace) {
+		for _, message := range messages {
+			if header, _, _ := wire.ParseHeader(message.Data); header.Space == space {
+				require.Equal(t, receivedCounts[space], header.Counter)
+				receivedCounts[space]++
+			}
+		}
+	}
+	interleavedCount := 0
+	for deadline := time.Now().Add(testTimeout); receivedCounts != [2]uint64{count, count} && time.Now().Before(deadline); {
+		batch, err := receiver.Receive(0)
+		require.NoError(t, err)
+		checkOrder(batch, 1)
+		expedited := receiver.(Pacer).ReceiveExpedited()
+		checkOrder(expedited, 1)
+		checkOrder(batch, 0)
+		interleavedCount += len(expedited)
+	}
+	require.Equal(t, [2]uint64{count, count}, receivedCounts)
+	require.Positive(t, interleavedCount)
 }
 
 func TestExpeditedBacklogLeavesOneBufferToOrdinaryMessages(t *testing.T) {

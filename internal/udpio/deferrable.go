@@ -15,12 +15,7 @@ func (c *socketConn) waitForSockets(timeout time.Duration) ([]int, error) {
 	if err != nil || len(c.deferrable) == 0 {
 		return watchedIndexes, err
 	}
-	c.readyIndexes, err = c.readyIndexes[:0], mmsg.PollDescriptors(c.deferrable)
-	for index, entry := range c.deferrable {
-		if entry.Revents != 0 {
-			c.readyIndexes = append(c.readyIndexes, index)
-		}
-	}
+	c.readyIndexes, err = mmsg.AppendReadyIndexes(c.readyIndexes[:0], c.deferrable)
 	for _, index := range watchedIndexes {
 		c.readyIndexes = append(c.readyIndexes, len(c.deferrable)+index)
 	}

@@ -58,6 +58,9 @@ func (g *socketGroup) openSockets() (err error) {
 		for index := range conn.sockets {
 			conn.queues = append(conn.queues, queueState{isExpedited: g.options.SeparateExpedited && index/len(g.addresses) == 1})
 		}
+		for _, socket := range conn.sockets[:2*len(conn.deferrable)] {
+			conn.expedited = append(conn.expedited, unix.PollFd{Fd: int32(socket.FD()), Events: unix.POLLIN})
+		}
 		if conn.poller, err = mmsg.NewPoller(conn.sockets[len(conn.deferrable):]); err != nil {
 			return err
 		}

@@ -62,6 +62,9 @@ type Pacer interface {
 	// behind, and returns for how long. Neither messages nor Wake need end it.
 	// Without maySleep, the thread stays runnable.
 	PauseBetweenReads(interval time.Duration, maySleep bool) time.Duration
+	// ReceiveExpedited polls for expedited messages, which are valid until its next call. Those of the last
+	// Receive stay valid. It must not run concurrently with Receive, which reports any error.
+	ReceiveExpedited() []Message
 }
 
 // Rebinder is a Conn with one socket per address, which it can replace. Any goroutine may call it.

@@ -25,7 +25,7 @@ const (
 )
 
 // MaxCounter is the largest datagram or payload counter.
-const MaxCounter = 1<<48 - 1
+const MaxCounter = 1<<47 - 1
 
 // DatagramType distinguishes handshake messages from session traffic.
 type DatagramType uint8
@@ -97,6 +97,10 @@ const (
 	SpaceOffset = 1
 	// SessionOffset is the receiver's 32-bit session index.
 	SessionOffset = 2
+	// CounterOffset is the byte that has HomeWorkerBit, and starts the counter.
+	CounterOffset = 6
+	// HomeWorkerBit is Header.UsesHomeWorker.
+	HomeWorkerBit = 0x80
 )
 
 // Timestamp is a reading of one node's monotonic clock, in microseconds modulo 2^32.
@@ -115,8 +119,10 @@ type Header struct {
 	AckRequest AckRequest
 	// IsDeferrable marks a probe that need not wake its receiver.
 	IsDeferrable bool
-	Provider     ProviderID
-	Space        SequenceSpace
+	// UsesHomeWorker steers the datagram by its session alone, so that it keeps its order with those of other workers.
+	UsesHomeWorker bool
+	Provider       ProviderID
+	Space          SequenceSpace
 	// Session is the index that the receiver chose in the handshake.
 	Session  uint32
 	Counter  uint64
@@ -131,7 +137,10 @@ func (h Header) Encode(datagram []byte) {
 	}
 	datagram[SpaceOffset] = byte(h.Provider)<<5 | byte(h.Space)
 	binary.BigEndian.PutUint32(datagram[SessionOffset:], h.Session)
-	putUint48(datagram[6:], h.Counter)
+	putUint48(datagram[CounterOffset:], h.Counter)
+	if h.UsesHomeWorker {
+		datagram[CounterOffset] |= HomeWorkerBit
+	}
 	binary.BigEndian.PutUint32(datagram[12:], uint32(h.SendTime))
 }
 
@@ -152,13 +161,14 @@ func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
 	}
 	provider, space := ParseSequenceSpace(datagram)
 	return Header{
-		IsDeferrable: IsDeferrable(datagram),
-		AckRequest:   AckRequest(datagram[0] & 3),
-		Provider:     provider,
-		Space:        space,
-		Session:      binary.BigEndian.Uint32(datagram[SessionOffset:]),
-		Counter:      getUint48(datagram[6:]),
-		SendTime:     Timestamp(binary.BigEndian.Uint32(datagram[12:])),
+		IsDeferrable:   IsDeferrable(datagram),
+		AckRequest:     AckRequest(datagram[0] & 3),
+		Provider:       provider,
+		Space:          space,
+		Session:        binary.BigEndian.Uint32(datagram[SessionOffset:]),
+		UsesHomeWorker: datagram[CounterOffset]&HomeWorkerBit != 0,
+		Counter:        getUint48(datagram[CounterOffset:]) & MaxCounter,
+		SendTime:       Timestamp(binary.BigEndian.Uint32(datagram[12:])),
 	}, datagram[HeaderSize : len(datagram)-TagSize], true
 }
 

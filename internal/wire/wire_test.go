@@ -62,7 +62,7 @@ func TestRepeatedPoPIsFoundWhateverTheProvider(t *testing.T) {
 
 func FuzzParseHeader(f *testing.F) {
 	seed := make([]byte, HeaderSize+TagSize)
-	Header{AckFast, true, 7, 31, 1 << 31, MaxCounter, 5}.Encode(seed)
+	Header{AckFast, true, true, 7, 31, 1 << 31, MaxCounter, 5}.Encode(seed)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if header, _, ok := ParseHeader(datagram); ok {

@@ -150,13 +150,26 @@ func (b *Batch) FillRecord(value []byte) {
 	}
 }
 
-// EndSealedRecord is EndRecord for a wire.RecordRouted. Its payload gets the next ID of space, and
-// Seal encrypts it with keys.
-func (b *Batch) EndSealedRecord(keys *session.Session, space wire.SequenceSpace) {
+// EndSealedRecord is EndRecord for a wire.RecordRouted. Seal encrypts its payload with keys.
+func (b *Batch) EndSealedRecord(keys *session.Session) {
 	record := b.lastRecord
 	record.payloadKeys = keys
-	wire.RouteHeader(b.buffer[record.start:]).SetPayloadID(keys.NewPayloadID(space))
 	b.unsealed = append(b.unsealed, record)
+}
+
+// GetPayloadKeys returns the keys of the first EndSealedRecord, or nil.
+func (b *Batch) GetPayloadKeys() *session.Session {
+	if len(b.unsealed) == 0 {
+		return nil
+	}
+	return b.unsealed[0].payloadKeys
+}
+
+// AssignPayloadIDs gives each payload the next ID of space. Its owner must call it before Seal.
+func (b *Batch) AssignPayloadIDs(space wire.SequenceSpace) {
+	for _, record := range b.unsealed {
+		wire.RouteHeader(b.buffer[record.start:]).SetPayloadID(record.payloadKeys.NewPayloadID(space))
+	}
 }
 
 // Seal returns the datagrams, of which the first gets header. Any goroutine may call it, once.

@@ -77,6 +77,8 @@ type Pipeline struct {
 	readCount                  atomic.Uint64
 	// batchCount is guarded by reading.
 	batchCount uint64
+	// handledIndex is guarded by handling.
+	handledIndex int
 	// workTime has been spent on long batches since intervalStart, and load is its moving average per
 	// loadInterval. They are guarded by sending.
 	workTime, intervalStart, load time.Duration
@@ -132,6 +134,7 @@ func (p *Pipeline) runBatch(index int, isAlone, mayWait bool) error {
 		p.Source.PrepareBatch(index)
 	}
 	p.handling.lock(ticket, &waitTime)
+	p.handledIndex = index
 	p.Sink.BeginBatch(index, isAlone)
 	p.Source.HandleBatch(index)
 	p.handling.unlock()
@@ -147,6 +150,14 @@ func (p *Pipeline) runBatch(index int, isAlone, mayWait bool) error {
 	}
 	p.sending.unlock()
 	return nil
+}
+
+// FlushBatch returns once all output so far has been sent. Only Source.HandleBatch may call it.
+func (p *Pipeline) FlushBatch() {
+	p.Sink.SealBatch(p.handledIndex)
+	p.sending.lock(p.handling.current.Load(), new(time.Duration)) // runBatch unlocks it.
+	p.Sink.SendBatch(p.handledIndex)
+	p.Sink.BeginBatch(p.handledIndex, false)
 }
 
 func (p *Pipeline) updateLoad(now time.Duration) {

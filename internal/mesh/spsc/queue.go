@@ -130,8 +130,7 @@ func (q *Queue[Header]) Poll() bool {
 	if q.availableCount = q.publishedCount.Load(); q.availableCount == q.head.count {
 		return false
 	}
-	items := q.listAvailable()
-	prefetch.Fields(&items[0], &items[len(items)-1])
+	prefetch.ForRead(q.listAvailable())
 	return true
 }
 

@@ -29,20 +29,24 @@ func (k Key) splitFields() (wire.SiteID, wire.ClassID, Direction, wire.PoPID) {
 	return wire.SiteID(k), wire.ClassID(k >> 32), Direction(k >> 40), wire.PoPID(k >> 48)
 }
 
-const slotIndexBits = 12
+const slotIndexBits, maxPendingCount = 12, 128
 
-// table is a direct-mapped cache of counters. The first key to use a slot keeps it until the table is drained.
+type counter struct {
+	key       Key
+	byteCount uint64
+}
+
+// table is a set-associative cache of counters. The first key to use a slot keeps it until the table is drained.
 type table struct {
-	slots [1 << slotIndexBits]struct {
-		key       Key
-		byteCount uint64
-	}
+	slots      [1 << slotIndexBits]counter
 	collisions map[Key]uint64
 }
 
 // Counters belongs to one worker. It is double-buffered, so counting needs no atomic operation.
 type Counters struct {
 	current *table
+	// pending has yet to be added to current.
+	pending []counter
 	isDirty bool
 	// The other table is in drained, in filled, or with the Meter.
 	drained, filled atomic.Pointer[table]
@@ -50,18 +54,33 @@ type Counters struct {
 
 // AddBytes counts one packet.
 func (c *Counters) AddBytes(key Key, byteCount int) {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	c.isDirty = true
-	if slot := &c.current.slots[key*fibonacciMultiplier>>(64-slotIndexBits)]; slot.key == key || slot.key == 0 {
-		slot.key, slot.byteCount = key, slot.byteCount+uint64(byteCount)
-	} else {
-		c.current.collisions[key] += uint64(byteCount)
+	if c.pending = append(c.pending, counter{key, uint64(byteCount)}); len(c.pending) == maxPendingCount {
+		c.applyPending()
 	}
+}
+
+// applyPending is a short loop, so its cache misses overlap.
+func (c *Counters) applyPending() {
+	for _, added := range c.pending {
+		c.current.addCounter(added)
+	}
+	c.isDirty, c.pending = c.isDirty || len(c.pending) > 0, c.pending[:0]
+}
+
+func (t *table) addCounter(added counter) {
+	const fibonacciMultiplier, slotsPerLine = 0x9e3779b97f4a7c15, 4
+	for way := range Key(slotsPerLine) {
+		if slot := &t.slots[added.key*fibonacciMultiplier>>(64-slotIndexBits)^way]; slot.key == added.key || slot.key == 0 {
+			slot.key, slot.byteCount = added.key, slot.byteCount+added.byteCount
+			return
+		}
+	}
+	t.collisions[added.key] += added.byteCount
 }
 
 // Publish passes the counts to the Meter if that has read the previous ones. The worker calls it after each batch.
 func (c *Counters) Publish() {
-	if c.isDirty && c.drained.Load() != nil {
+	if c.applyPending(); c.isDirty && c.drained.Load() != nil {
 		filled := c.current
 		c.current, c.isDirty = c.drained.Swap(nil), false
 		c.filled.Store(filled)

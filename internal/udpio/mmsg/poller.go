@@ -162,15 +162,10 @@ func (p *Poller) Close() error {
 
 func (p *Poller) isDetached() bool { return p.busyWaitCount == detachAfterWaitCount }
 
-func (p *Poller) poll() error {
+func (p *Poller) poll() (err error) {
 	p.readyIndexes, p.PollTime = p.readyIndexes[:0], time.Now()
 	if p.isDetached() {
-		err := PollDescriptors(p.pollSet)
-		for index, entry := range p.pollSet {
-			if entry.Revents != 0 {
-				p.readyIndexes = append(p.readyIndexes, index)
-			}
-		}
+		p.readyIndexes, err = AppendReadyIndexes(p.readyIndexes, p.pollSet)
 		return err
 	}
 	count, errno := p.inner.call(unix.SYS_EPOLL_PWAIT, unsafe.Pointer(&p.events[0]), len(p.events))
@@ -186,6 +181,17 @@ func PollDescriptors(pollSet []unix.PollFd) error {
 	var timeout unix.Timespec
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&pollSet[0])), uintptr(len(pollSet)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return convertErrno(errno)
+}
+
+// AppendReadyIndexes calls PollDescriptors, and appends the index of each element of pollSet that has an event.
+func AppendReadyIndexes(indexes []int, pollSet []unix.PollFd) ([]int, error) {
+	err := PollDescriptors(pollSet)
+	for index, entry := range pollSet {
+		if entry.Revents != 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, err
 }
 
 // park ignores errors: they mean that the deadline has passed, or a Close that poll reports.

@@ -1,0 +1,100 @@
+// Package affinity keeps the threads of a fully loaded node on separate CPUs. The kernel sometimes wakes
+// two on one CPU, and each then stalls for the other's time slice (journal/sustained-rate.md).
+//
+// It pins whichever thread runs a worker. With runtime.LockOSThread, each yield would cost two thread switches.
+package affinity
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// leaseDuration exceeds the longest turn of a worker.
+const leaseDuration = 12 * time.Millisecond
+
+// lease gives a CPU to one thread. threadID is 0 while it is free.
+type lease struct {
+	cpu, threadID int
+	renewedAt     time.Duration
+}
+
+// Table is safe for concurrent use. It ignores the errors of system calls, because a node works without it.
+type Table struct {
+	allowed unix.CPUSet
+	// isActive is set from the first pinning until all threads are released.
+	isActive atomic.Bool
+	mutex    sync.Mutex
+	leases   []lease
+}
+
+// NewTable returns a Table that pins nothing unless the process has one CPU for each of workerCount
+// workers. With more CPUs the kernel finds an idle one, and others may need them.
+func NewTable(workerCount int) *Table {
+	t := &Table{}
+	if workerCount < 2 || unix.SchedGetaffinity(0, &t.allowed) != nil || t.allowed.Count() != workerCount {
+		return t
+	}
+	for cpu := 0; len(t.leases) < workerCount; cpu++ {
+		if t.allowed.IsSet(cpu) {
+			t.leases = append(t.leases, lease{cpu: cpu})
+		}
+	}
+	return t
+}
+
+// PinThread takes or renews the lease of the calling thread. Each worker must call it every turn.
+func (t *Table) PinThread(now time.Duration) {
+	if len(t.leases) == 0 {
+		return
+	}
+	threadID := unix.Gettid()
+	if !t.mutex.TryLock() {
+		return
+	}
+	defer t.mutex.Unlock()
+	if index := slices.IndexFunc(t.leases, func(l lease) bool { return l.threadID == threadID }); index >= 0 {
+		t.leases[index].renewedAt = now
+		return
+	}
+	index := slices.IndexFunc(t.leases, func(l lease) bool { return l.threadID == 0 || now-l.renewedAt > leaseDuration })
+	if index < 0 {
+		return
+	}
+	taken := &t.leases[index]
+	t.endLease(taken)
+	var cpus unix.CPUSet
+	cpus.Set(taken.cpu)
+	taken.threadID, taken.renewedAt = threadID, now
+	t.isActive.Store(true)
+	_ = unix.SchedSetaffinity(threadID, &cpus)
+}
+
+func (t *Table) endLease(ended *lease) {
+	if ended.threadID != 0 {
+		_ = unix.SchedSetaffinity(ended.threadID, &t.allowed)
+		ended.threadID = 0
+	}
+}
+
+// ReleaseThreads ends all leases. It covers every thread, because a new one inherits the CPU of its parent.
+func (t *Table) ReleaseThreads() {
+	if !t.isActive.Load() || !t.mutex.TryLock() {
+		return
+	}
+	defer t.mutex.Unlock()
+	for index := range t.leases {
+		t.endLease(&t.leases[index])
+	}
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		_ = unix.SchedSetaffinity(threadID, &t.allowed)
+	}
+	t.isActive.Store(false)
+}
