@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -32,7 +33,7 @@ func TestCopyOfAReplicaIsReportedAndARestartIsNot(t *testing.T) {
 		var values []string
 		for end := time.Now().Add(lateFrameTimeout + contactTimeout); time.Now().Before(end); time.Sleep(redialInterval) {
 			require.NoError(t, errors.Join(writer.writeFrame(secondHello, frame{}), writer.writer.Flush()))
-			values = append(values, time.Now().String())
+			values = append(values, strconv.Itoa(len(values)))
 			c.writeValues(leader, values[len(values)-1])
 		}
 		assert.True(t, isCopied())
