@@ -22,10 +22,11 @@ import (
 const (
 	// maxWorkerCount bounds the cost of wake-ups. A worker carries up to about 90,000 datagrams/s.
 	maxWorkerCount = 24
+	popsPerWorker  = 8
 
 	// Small shards limit the traffic that waits for a worker that is descheduled during a batch. Each
 	// costs a system call per wake-up, so their number grows with the network.
-	maxShardsPerWorker, popsPerShard = 8, 16
+	maxShardsPerWorker, popsPerShard = 5, 16
 )
 
 // Options configures an Emulator.
@@ -60,7 +61,9 @@ type transition struct {
 // New binds the advertised addresses. Datagrams wait in the sockets until Run is called.
 func New(options Options) (*Emulator, error) {
 	// The size of the network does not predict its load, so there is a worker for every third core.
-	workerCount, shardsPerWorker := min((runtime.GOMAXPROCS(0)+2)/3, maxWorkerCount), 1
+	// A large network gets up to twice as many: on a full machine, a worker waits for a core as long as it runs.
+	coreCount := runtime.GOMAXPROCS(0)
+	workerCount, shardsPerWorker := min(max(len(options.Network.PoPs)/popsPerWorker, (coreCount+2)/3), (2*coreCount+1)/3, maxWorkerCount), 1
 	if workerCount > 1 {
 		shardsPerWorker = min(1+len(options.Network.PoPs)/popsPerShard, maxShardsPerWorker)
 	}

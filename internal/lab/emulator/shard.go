@@ -25,6 +25,9 @@ const (
 	idleTimeout = 20 * time.Millisecond
 
 	readBatchSize = 64
+	// maxReadCount bounds the messages of one turn. Loads differ, so with a low bound the busiest shards
+	// would fall seconds behind whenever their worker's round takes a few milliseconds.
+	maxReadCount = 16 * readBatchSize
 )
 
 // shard is the sockets and pipeline of some destinations.
@@ -104,7 +107,7 @@ func (s *shard) tryServe(buffers *workerBuffers) (schedule, error) {
 	now = evidence.ReadClock()
 	due = s.takeDelivery(now)
 	switch nextExpiry := s.findNextExpiry(now + readInterval); {
-	case maxMessageCount == readBatchSize:
+	case maxMessageCount == maxReadCount:
 		next.dueTime = now
 	case maxMessageCount > 0 || len(s.deferred) > 0 || nextExpiry < now+readInterval:
 		next.dueTime = max(min(nextExpiry, startTime+readInterval), next.dueTime)
@@ -118,7 +121,7 @@ func (s *shard) tryServe(buffers *workerBuffers) (schedule, error) {
 	return next, nil
 }
 
-// readSockets reads one batch from each ready socket, and returns the size of the largest.
+// readSockets reads up to maxReadCount messages from each ready socket, and returns the largest count.
 func (s *shard) readSockets(reader *mmsg.Reader) (maxMessageCount int, err error) {
 	pollSet := s.pollSet
 	if s.isBusy && !s.emulator.hasRebound.Load() {
@@ -133,9 +136,11 @@ func (s *shard) readSockets(reader *mmsg.Reader) (maxMessageCount int, err error
 		if len(pollSet) > 1 && entry.Revents == 0 {
 			continue
 		}
-		messageCount, err := s.readSocket(reader, socketIndex)
-		if err != nil {
-			return 0, err
+		messageCount := 0
+		for batchSize := readBatchSize; batchSize == readBatchSize && messageCount < maxReadCount; messageCount += batchSize {
+			if batchSize, err = s.readSocket(reader, socketIndex); err != nil {
+				return 0, err
+			}
 		}
 		maxMessageCount = max(maxMessageCount, messageCount)
 	}
