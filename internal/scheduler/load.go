@@ -17,6 +17,8 @@ const (
 	toleratedLoad = 0.25
 	// Only above starvedLoad does it slow failure detection too. The surge after a provider's outage
 	// makes a busy node late for a second, just when detection matters, and must stay below this.
+	// The node is then starved until it is no longer busy: at full rates, the checks and probes that
+	// its false alarms have left behind would keep it between the two thresholds.
 	starvedLoad = 0.55
 	// One stall counts for at most maxCountedStall, which keeps it under toleratedLoad.
 	maxCountedStall = 400 * time.Millisecond
@@ -26,8 +28,10 @@ const (
 // loadEstimator averages the fraction of time that a node is late. Unlike the peak delay, it tells a
 // lack of CPU time from one stall.
 type loadEstimator struct {
-	// toleratedAt is when load will have decayed to toleratedLoad, which is all that readers need.
+	// toleratedAt is when load will have decayed to toleratedLoad. Readers need only these two fields.
 	toleratedAt atomic.Int64
+	// isStarved means that load has exceeded starvedLoad since it was last under toleratedLoad.
+	isStarved atomic.Bool
 
 	mutex     sync.Mutex
 	load      float64
@@ -48,27 +52,31 @@ func (s *Scheduler) RecordDelay(now, delay time.Duration) {
 	defer e.mutex.Unlock()
 	elapsed := max(now-e.updatedAt, 0)
 	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(min(delay-toleratedDelay, elapsed, maxCountedStall))
+	e.isStarved.Store(e.load > starvedLoad || e.isStarved.Load() && s.IsBusy(now))
 	e.updatedAt += elapsed
 	e.toleratedAt.Store(int64(e.updatedAt) + int64(math.Log(e.load/toleratedLoad)*float64(loadTimeConstant)))
 }
 
-// getShare returns (threshold / load) to the power of exponent, from minRateShare to 1.
-func (e *loadEstimator) getShare(now time.Duration, threshold, exponent float64) float64 {
+// getShare returns (toleratedLoad / load) to the power of exponent, from minRateShare to 1.
+func (e *loadEstimator) getShare(now time.Duration, exponent float64) float64 {
 	remaining := time.Duration(e.toleratedAt.Load()) - now
 	if remaining <= 0 {
 		return 1
 	}
-	return min(max(math.Pow(threshold/toleratedLoad*computeDecay(remaining), exponent), minRateShare), 1)
+	return min(max(math.Pow(computeDecay(remaining), exponent), minRateShare), 1)
 }
 
 // getRateShare returns the factor on the node's ceilings.
 func (e *loadEstimator) getRateShare(now time.Duration) float64 {
-	return e.getShare(now, starvedLoad, 5)
+	if !e.isStarved.Load() {
+		return 1
+	}
+	return e.getShare(now, 5)
 }
 
 // getMeasurementShare returns the further factor on the rate of measurements.
 func (e *loadEstimator) getMeasurementShare(now time.Duration) float64 {
-	return e.getShare(now, toleratedLoad, 3)
+	return e.getShare(now, 3)
 }
 
 // IsBusy reports whether the node is late for more of the time than stalls explain.
