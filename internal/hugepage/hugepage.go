@@ -1,4 +1,4 @@
-// Package hugepage puts the Go heap of a large PoP in transparent huge pages.
+// Package hugepage puts the Go heap in transparent huge pages.
 package hugepage
 
 import (
@@ -20,15 +20,11 @@ var once sync.Once
 // AdviseHeap must precede the allocations of a PoP with workerCount workers. The state of its peers and flows
 // is spread over far more 4 KiB pages than a TLB holds, and most systems use huge pages only where they are
 // advised. So it advises the address range that the heap will grow into, without touching it.
-//
-// It does nothing for one worker: a lab runs 120 such PoPs on a machine, and each would grow by 8 MB.
 func AdviseHeap(workerCount int) {
-	if workerCount > 1 {
-		once.Do(func() {
-			adviseChunks((baseSize + workerCount*sizePerWorker) / chunkSize)
-			runtime.GC()
-		})
-	}
+	once.Do(func() {
+		adviseChunks((baseSize + workerCount*sizePerWorker) / chunkSize)
+		runtime.GC()
+	})
 }
 
 func adviseChunks(count int) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"syscall"
 
+	"vasterline.dev/vasterline/internal/hugepage"
 	"vasterline.dev/vasterline/internal/lab/traffic"
 )
 
@@ -25,6 +26,9 @@ func Serve(ctx context.Context, kind string) error {
 	service := map[string]any{KindEmulator: &Emulator{}, KindTraffic: &traffic.Host{}, KindNamespace: &Namespace{}}[kind]
 	if service == nil {
 		return fmt.Errorf("unknown worker kind %q", kind)
+	}
+	if kind == KindTraffic { // A thousand edges have about the state of one PoP.
+		hugepage.AdviseHeap(1)
 	}
 	server := rpc.NewServer()
 	if err := server.RegisterName(kind, service); err != nil {
