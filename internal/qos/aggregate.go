@@ -105,7 +105,7 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 	}
 	if len(planned) > 1 {
 		a.predictSiblingLoads()
-		a.moveExcess()
+		a.moveExcess(false)
 	}
 	return a.routes
 }
@@ -271,7 +271,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	a.meanFlowBps = a.demand.RateBps / float64(max(a.demand.FlowCount, 1))
 	if a.routes != nil {
 		a.assignSiblingLoads()
-		a.moveExcess()
+		a.moveExcess(true)
 		a.divideRoutes()
 	}
 	return a.demand.RateBps > previous.RateBps*surgeFactor+surgeBps

@@ -21,6 +21,15 @@ func (f *flow) moveTo(target *routeState) {
 	target.loadBps += f.rateBps
 }
 
+// predictSiblingMove precedes the move of f to target. The other members see the same loads, and move the
+// same fraction of theirs. If each filled target alone, the load would oscillate between the routes.
+func (f *flow) predictSiblingMove(target *routeState) {
+	source := f.route.Load()
+	movedBps := source.siblingBps * f.rateBps / max(source.loadBps-source.siblingBps, f.rateBps)
+	source.siblingBps, source.loadBps = source.siblingBps-movedBps, source.loadBps-movedBps
+	target.siblingBps, target.loadBps = target.siblingBps+movedBps, target.loadBps+movedBps
+}
+
 func (s *routeState) getLoadRatio(addedBps float64) float64 {
 	return (s.loadBps + addedBps) / s.limitBps
 }
@@ -45,7 +54,7 @@ func (r *Routes) selectRoute(rateBps float64, excluded *routeState) (best *route
 
 // moveExcess moves flows off routes that are gone or over their limit. It starts with the newest,
 // so that a long call is the last to be disturbed.
-func (a *Aggregate) moveExcess() {
+func (a *Aggregate) moveExcess(areSiblingLoadsMeasured bool) {
 	r := a.routes
 	for _, state := range r.states {
 		state.loadBps = state.siblingBps
@@ -63,6 +72,9 @@ func (a *Aggregate) moveExcess() {
 	}
 	for _, f := range slices.Backward(a.flows) {
 		if target := r.findBetterRoute(f); target != nil {
+			if areSiblingLoadsMeasured && r.isBulk {
+				f.predictSiblingMove(target)
+			}
 			f.moveTo(target)
 		}
 	}

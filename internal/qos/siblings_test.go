@@ -1,11 +1,14 @@
 package qos
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -52,4 +55,34 @@ func TestOneMemberGetsAllThatTheLeaseAllows(t *testing.T) {
 
 func TestFlowsOfDifferentMembersTakeDifferentRoutes(t *testing.T) {
 	assert.InDeltaSlice(t, []float64{10, 10}, runMembers(2, 0, memberFlow{0, 1}, memberFlow{1, 1}), 0.1)
+}
+
+func TestBulkFlowsSettleWhenSiblingLoadsAreLate(t *testing.T) {
+	const memberCount, flowCount, packetInterval = 3, 14, 10 * time.Millisecond
+	planned := []route.Route{{Segments: wire.NewSegmentList(1, 2), LimitBps: 20e6}, {Segments: wire.NewSegmentList(1, 3, 2), LimitBps: 20e6}}
+	var members [memberCount]Aggregate
+	var references [memberCount][flowCount]FlowReference
+	var sentLoads, receivedLoads [memberCount][]*controlv1.RouteLoad
+	for elapsed := packetInterval; elapsed < 10*time.Second; elapsed += packetInterval {
+		now, secondRouteFlowCount := time.Hour+elapsed, 0
+		for index := range members {
+			routes := members[index].SetRoutes(planned[:min(1+elapsed/time.Second, 2)], true)
+			for label := range flowCount { // 1 Mbit/s each.
+				secondRouteFlowCount += routes.AdmitPacket(now, 0, &references[index][label], Packet{FlowLabel: uint32(label), WireBytes: 1250}).RouteIndex
+			}
+		}
+		if elapsed > 6*time.Second {
+			require.InDelta(t, memberCount*flowCount/2, secondRouteFlowCount, 1, "after %v", elapsed)
+		}
+		if elapsed%UpdateInterval != 0 {
+			continue
+		}
+		previousLoads := sentLoads
+		for index := range members {
+			members[index].SetSiblingLoads(slices.Concat(receivedLoads[(index+1)%memberCount], receivedLoads[(index+2)%memberCount]), 0)
+			members[index].Update(now)
+			sentLoads[index] = members[index].ListLoads()
+		}
+		receivedLoads = previousLoads
+	}
 }
