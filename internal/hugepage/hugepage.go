@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	hugePageSize = 2 << 20
 	// The runtime zeroes, and so touches, all of an allocation that overlaps memory that it has used before.
 	chunkSize = 8 << 20
 	// These cover the peak heap of a PoP with 1,000 sites at full load.
@@ -25,6 +26,16 @@ func AdviseHeap(workerCount int) {
 		adviseChunks((baseSize + workerCount*sizePerWorker) / chunkSize)
 		runtime.GC()
 	})
+}
+
+// AllocateSparse returns size bytes in ordinary pages, for a buffer that stays mostly untouched. In huge
+// pages it would be resident as a whole, and a virtual machine can take 10 ms to provide each.
+func AllocateSparse(size int) []byte {
+	buffer := make([]byte, size)
+	if size >= hugePageSize/2 {
+		_ = unix.Madvise(buffer, unix.MADV_NOHUGEPAGE) // A kernel without huge pages refuses it.
+	}
+	return buffer
 }
 
 func adviseChunks(count int) {

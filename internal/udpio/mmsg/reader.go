@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"vasterline.dev/vasterline/internal/hugepage"
 )
 
 // MaxMessageSize is a buffer size that holds any datagram or GRO batch.
@@ -30,7 +32,7 @@ func NewReader(bufferCount, bufferSize int) *Reader {
 	}
 	// One extra cache line keeps buffers of 2^n bytes from competing for the same cache sets.
 	stride := bufferSize + 64
-	buffers := make([]byte, bufferCount*stride)
+	buffers := hugepage.AllocateSparse(bufferCount * stride) // Most messages fill a small part of a buffer.
 	for index := range reader.headers {
 		storage := &reader.storage[index]
 		reader.headers[index] = storage.buildHeader(buffers[index*stride:][:bufferSize], unix.SizeofSockaddrInet6, len(storage.control))
