@@ -66,3 +66,10 @@ The guess that the probe interval mattered was wrong: each path had a 1,500-byte
 The longer interval broke two timeouts that were written for a shorter one. The PoP [reported the uplink as down](incident-history.md). It also
 discarded the unconfirmed session of a rekey after 15 s, before the edge's next probe had used it: 13 `unknown_session` drops in 10 idle minutes, each
 repaired by a reset. No failover gap over 150 ms showed in 12 seeds. Sessions are now kept for three probe intervals, which gives no such drop and 14 bytes a second.
+
+## Size tests without calls
+
+With datagrams over 400 bytes dropped towards its primary PoP, an edge without calls took 3.7 to 5 s to leave it, and once 9 s. The test had only steady flows,
+whose heartbeats had already raised the link's rate grant. An idle grant of 4 datagrams a second covers nine padded probes, and two providers
+need twelve. The probe that follows a missed one now asks for `AckFast`, which raises the grant. In containers, a ping of 50 packets a second lost 4 and 5 packets instead of 168 to 237.
+In virtual time, the gap of a flow of 2 packets a second fell from 4.5 s to 1 s.

@@ -190,7 +190,12 @@ func (l *Link) planPaddedProbe(now time.Duration, current *path, state *sizeDete
 	}
 	if state.needsFollowUp && actions.isDue(now, state.lastProbeAt, Tick) {
 		state.needsFollowUp = false
-		actions.addProbe(current.provider, wire.AckImmediate)
+		request := wire.AckImmediate
+		// Testing every path exceeds the rate grant of an idle edge, and repeated wire.AckFast raises it.
+		if state.mayBeMTULimited() && !l.profile.Backbone && l.hasTraffic(now) {
+			request = wire.AckFast
+		}
+		actions.addProbe(current.provider, request)
 	}
 	actions.pollBy(state.nextProbeAt)
 }

@@ -170,6 +170,16 @@ func TestEdgeStaysAwayFromPoPThatGetsOnlySmallDatagrams(t *testing.T) {
 	})
 }
 
+// A sparse flow has no heartbeats, so its link starts with the rate grant of an idle edge.
+func TestSparseFlowLeavesPoPThatGetsOnlySmallDatagrams(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 167, popCount: 3}, func(b *backbone) {
+		flows := b.startFlowsAtIAD(trafficKind{0, 500 * time.Millisecond, 1028})
+		time.Sleep(10 * time.Second)
+		b.assertMaxGap(observeFlows(flows, 20*time.Second, func() { b.network.applyFault("{action: set_access, pop: iad, mtu: 576}", iad) }), 3*time.Second)
+	})
+}
+
 func TestMeteredBackupIsIdleUntilNeeded(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 166, popCount: 2, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
