@@ -31,6 +31,17 @@ A run of `cut-off-restrictions.yaml` on the old data plane shows that the new ac
 Its outage of 36.9 s for sites with new keys was blamed on the product too, wrongly: the supervisor skipped a transaction that held only
 new keys. A run that is expected to fail hides the lab's own faults. A chaos schedule without a partition showed it.
 
+A second review, by a model that had not written the checker, narrowed three more:
+
+| Tolerance | Now |
+| --- | --- |
+| A member with a lost disk was no part of the best path | It counts as down only for `recovery`, and as a primary PoP without routes |
+| An overloaded primary excused calls even while it was drained or unreachable | The secondary's spare capacity then counts for them too |
+| Any unbound PoP that both sites shared excused a forbidden delivery | Both sites must reach it |
+
+It also removed a false alarm. A local first copy has no route header, so the stretch of the slower second copy was judged. A packet that arrives
+before the propagation delay of every observed path now proves the local copy.
+
 ## Choices
 
 **One history per flow.** Owners of both addresses, denials and revocations are folded into a list of "after this write, only this

@@ -171,8 +171,14 @@ func (c *checker) addDelays(quality *classQuality, flow *flow, phase *phase, pac
 		if !isDelayKnown {
 			continue
 		}
-		quality.addedDelays.Add(packet.End - packet.Start - propagationDelay)
-		if paths[0].Len() == 1 && flow.isLowLatency() {
+		addedDelay, isLocal := packet.End-packet.Start-propagationDelay, paths[0].Len() == 1
+		if addedDelay < 0 { // Only a copy that stayed inside one PoP can have arrived before those on the backbone.
+			if localDelay, found := phase.findPropagationDelay(flow.Source, packet.site, c.listLocalPaths(flow.Source, packet.site, packet.Start)); found {
+				addedDelay, isLocal = packet.End-packet.Start-localDelay, len(findSpans(flow.spans[0], packet.Interval)) == 0
+			}
+		}
+		quality.addedDelays.Add(addedDelay)
+		if isLocal && flow.isLowLatency() {
 			flow.localSeconds[int(packet.Start/time.Second)] = true
 		}
 	}

@@ -48,7 +48,9 @@ func (c *checker) checkStretch() {
 		}
 		finder.setWindow(toInterval(second), flows)
 		for _, flow := range flows {
-			c.checkFlowStretch(totals, finder, flow)
+			if !flow.localSeconds[second] || len(findSpans(flow.spans[0], finder.window)) > 0 { // Otherwise the faster copy crossed no path.
+				c.checkFlowStretch(totals, finder, flow)
+			}
 			c.checkPrimaryPoPs(totals, finder, flow, second)
 		}
 	}

@@ -30,6 +30,15 @@ func TestExcessStretchFails(t *testing.T) {
 	assert.Equal(t, "stretch 1.250: took p0 -a-> p2 (50.0 ms), best is p0 -b-> p1 -b-> p2 (40.0 ms)", result.Violations[0].Message)
 }
 
+func TestSecondCopyIsJudgedUnlessALocalFirstCopyArrivesEarlier(t *testing.T) {
+	for queueDelay, failures := range map[time.Duration][]report.Promise{0: nil, 200 * time.Millisecond: {report.LatencyStretch}} {
+		f := newFixture()
+		f.Run.Sites[1].PoPs, f.Network.Sites[1] = f.Run.Sites[0].PoPs, f.Network.Sites[0]
+		f.addConstantFlow(scenario.ClassTrading, outcome{path: newPath(0, 0), secondPath: newPath(1, 1, 0), queueDelay: queueDelay}).Destination = 1
+		f.checkRun(t, failures...)
+	}
+}
+
 func TestIneligibleDetourIsNotTheBestPath(t *testing.T) {
 	const detourDown = "{action: set_paths, from: p1, to: p2, down: true}"
 	for name, editFixture := range map[string]func(*fixture){
