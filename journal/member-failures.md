@@ -19,6 +19,9 @@ like a second one and was held down for 15 s. Calls then avoided a healthy prima
 The standby made a restart of the whole PoP worse at first: the member that ended it first got all traffic, and gave it back moments later. Members
 that start together now skip it.
 
+The price is that an ingress can choose a member just before the edge has connected to it. In virtual time, 4 of 12 restarts of a whole PoP then lost 1 to 3 packets of a call.
+Probing the sites again at each change of the eligible members left 4 of 12, with one packet each, so that was not kept.
+
 ## Route probes vanished at a failed member
 
 A route probe goes to one member of each PoP, and asks for no acknowledgement on its hop. If no packet takes that link, it is probed only every 25 s. A member
@@ -49,3 +52,4 @@ Each edge retried each path of each dead member once a second, and so opened all
 A profile with 30 PoPs and 2,200 sites showed about 5 CPU-seconds in the first two seconds, of which X25519 was a third. A faster implementation or a cached static key
 agreement would therefore save little. A limit on the responder's rate would delay sites with calls as much as idle ones. Instead, an edge without calls leaves a dead standby to its
 scheduled probes, as long as the active PoP is healthy. That spreads most handshakes over 5 s, which the 7 s of standby already allow for.
+In one run each of the smaller lab, the busiest second went from 3.8 cores over the second before the return to 2.8.
