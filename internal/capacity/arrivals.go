@@ -10,8 +10,6 @@ const (
 	logRetention = 500 * time.Millisecond
 	// minMeasuredDuration is the least time over which a rate counts as sustained.
 	minMeasuredDuration = 30 * time.Millisecond
-	// minSharedDuration is longer, to average the bursts of the other parts.
-	minSharedDuration = testDuration - 2*binWidth
 )
 
 // sample describes datagrams that arrived together.
@@ -23,9 +21,8 @@ type sample struct {
 	wireBytes, datagramCount, missingCount int
 	// The transmission of delayingBytes is part of delay, because the base delay is that of a probe.
 	delayingBytes int
-	// hasForeignBytes is set if wireBytes include those of the other parts of a shared link, and
-	// isUncertain if a full queue may have dropped them.
-	hasForeignBytes, isUncertain bool
+	// isUncertain is set if wireBytes include those of other paths, which a full queue may have dropped.
+	isUncertain bool
 }
 
 // sharing compares the delay of datagrams with that of a datagram from another peer, which arrived
@@ -50,7 +47,6 @@ type bin struct {
 func (s *sample) addSample(other *sample) {
 	s.arrivedAt, s.delay = max(s.arrivedAt, other.arrivedAt), min(s.delay, other.delay)
 	s.addSharing(other.sharing)
-	s.hasForeignBytes = s.hasForeignBytes || other.hasForeignBytes
 	s.isUncertain = s.isUncertain || other.isUncertain
 	s.wireBytes += other.wireBytes
 	s.datagramCount += other.datagramCount
@@ -121,11 +117,7 @@ func (l arrivalLog) computeBound() (bound measurement) {
 		for next := index; next < len(l) && !l[next].isUncertain && l[next].arrivedAt < first.arrivedAt+2*testDuration; next++ {
 			byteCount += l[next].wireBytes
 			duration := l[next].arrivedAt - first.firstArrivedAt
-			minDuration := minMeasuredDuration
-			if l[next].hasForeignBytes {
-				minDuration = minSharedDuration
-			}
-			rateBps := min(computeRate(byteCount, duration), computeRate(byteCount+first.firstDelayingBytes, max(duration+first.firstDelay, minDuration)))
+			rateBps := min(computeRate(byteCount, duration), computeRate(byteCount+first.firstDelayingBytes, max(duration+first.firstDelay, minMeasuredDuration)))
 			if rateBps > bound.rateBps {
 				bound = measurement{rateBps: rateBps, measuredAt: first.firstArrivedAt}
 			}

@@ -122,6 +122,9 @@ func (g *policer) setLimit(limitBps, loadBps float64) {
 	g.extraBurst.Store(int64(min(utilization*float64(maxStall), (1-utilization)*float64(updateInterval), float64(maxExtraBurst))))
 }
 
+// trimBacklog follows a change of the rate, because a tiny rate leaves a backlog of seconds.
+func (g *policer) trimBacklog(now time.Duration) { g.LimitBacklog(now, g.getMaxBacklog()) }
+
 func (g *policer) addBytes(now time.Duration, wireBytes int) {
 	g.AddBytes(now, wireBytes, g.getMaxBacklog())
 }
@@ -171,6 +174,7 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 
 // updatePolicer gives each part the whole limit outside a backoff, so that traffic moves between members without loss.
 func (o *outbound) updatePolicer(now time.Duration) {
+	defer o.policer.trimBacklog(now)
 	if now < o.backoffUntil {
 		o.policer.setLimit(o.getOwnLimit(now), o.ownLoad.getMean())
 	} else {

@@ -182,18 +182,23 @@ func (r *resource) recordSharedOverflow(overflowAt time.Duration) {
 }
 
 // measureOverflow lowers the estimate to what all parts deliver, once sum includes their reports of an overflow.
-func (r *resource) measureOverflow(now time.Duration, sum *delivery, output *actions) {
-	if sum.isSaturated() && !r.estimate.isReduced() && math.Abs(sum.getRate()/r.estimate.declaredBps-1) < tolerance {
-		r.conclusiveAt = now // A surge has confirmed the declared capacity.
+func (r *resource) measureOverflow(now time.Duration, sum *delivery) {
+	if r.hasSurged() && sum.isSaturated() && !r.estimate.isReduced() && math.Abs(sum.getRate()/r.estimate.declaredBps-1) < tolerance {
+		r.conclusiveAt, r.suspectedCut = now, suspectedCut{} // A surge has confirmed the declared capacity.
+	}
+	if sum.isCutFrom(r.getCapacity()) && r.isNearlyFull(r.load.getSustained()) && r.isInDoubt(now) {
+		r.suspectedCut.recordOverflow(measurement{measuredAt: now}) // The queue stands without loss.
 	}
 	switch age := now - r.overflowAt; {
 	case r.overflowAt == 0 || age < minConfirmationAge:
 	case age > exchangeDuration+updateInterval: // The first rates have expired.
 		r.overflowAt = 0
+	case r.hasSurged() && sum.getRate() > r.getCapacity()/2: // The sum can lack a link that saw no loss.
+		r.overflowAt = 0
 	case sum.isCutFrom(r.estimate.declaredBps) && sum.getRate() < r.getCapacity()*fullUtilization:
 		r.estimate.recordQueue(measurement{sum.getRate(), now}, true)
 		r.estimate.maxQueueBps = max(r.estimate.maxQueueBps, 2*sum.getRate()) // Lost reports can halve the sum.
-		r.overflowAt, output.hasChanged = 0, true
+		r.overflowAt = 0
 	case sum.isSaturated(): // The assumed capacity explains the overflow.
 		r.overflowAt = 0
 	}

@@ -43,8 +43,8 @@ type estimate struct {
 	version uint32
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
-	// smallCutAt is the last queue that was too close to the declared capacity for an estimate.
-	smallCutAt time.Duration
+	// smallCut is the last queue that was so close to the declared capacity that a bound can end its estimate.
+	smallCut measurement
 }
 
 func (e *estimate) isReduced() bool { return e.measuredBps > 0 }
@@ -82,7 +82,7 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	if !e.isReduced() {
 		e.maxQueueBps = 0
 		if factor := queue.rateBps / e.declaredBps; factor > maxCutFactor-tolerance && factor < 1-tolerance*3/4 {
-			e.smallCutAt = queue.measuredAt
+			e.smallCut = queue
 		}
 	}
 	if isAccepted {
@@ -104,9 +104,9 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 // getSmallCutSlack returns the fraction of the capacity that bulk leaves for a cut above maxCutFactor. It
 // outlasts a single bound that is too high.
 func (e *estimate) getSmallCutSlack(now time.Duration) float64 {
-	const slack, duration = 0.03, 8 * testPeriod
-	if e.smallCutAt > 0 && now-e.smallCutAt < duration {
-		return slack
+	const minSlack, duration = 0.03, 8 * testPeriod
+	if e.smallCut.rateBps > 0 && now-e.smallCut.measuredAt < duration {
+		return max(1-e.smallCut.rateBps/e.declaredBps, minSlack)
 	}
 	return 0
 }
@@ -116,12 +116,9 @@ func (m measurement) isRefutedBy(bound measurement) bool {
 	return bound.measuredAt > m.measuredAt && bound.rateBps > m.rateBps*(1+2*tolerance)
 }
 
-// recordBound raises the estimate. The bound may be too high by relativeError. The slack of a reduced
-// link covers half of that, and nothing does once the cut has ended.
-func (e *estimate) recordBound(bound measurement, relativeError float64) {
-	certain := measurement{bound.rateBps * (1 - relativeError), bound.measuredAt}
-	bound.rateBps *= 1 - relativeError/2
-	if e.candidate.isRefutedBy(certain) {
+// recordBound raises the estimate.
+func (e *estimate) recordBound(bound measurement) {
+	if e.candidate.isRefutedBy(bound) {
 		e.candidate = measurement{}
 	}
 	// No bound is far above an estimate that is close to the declared capacity.
@@ -129,7 +126,7 @@ func (e *estimate) recordBound(bound measurement, relativeError float64) {
 	if !e.isReduced() || !current.isRefutedBy(bound) {
 		return
 	}
-	if bound.rateBps = min(bound.rateBps, e.declaredBps*healthyFactor); certain.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
+	if bound.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
 		bound.rateBps = e.declaredBps
 	}
 	e.setCapacity(bound)

@@ -40,8 +40,6 @@ func (f *foreignTraffic) extendSample(s sample, isPadding bool) sample {
 		decay := math.Exp2(-elapsed.Seconds() / lossHalfLife.Seconds())
 		f.receivedCount, f.missingCount = f.receivedCount*decay+float64(s.datagramCount), f.missingCount*decay+float64(max(s.missingCount, 0))
 		s.wireBytes += int(byteCount * f.receivedCount / (f.receivedCount + f.missingCount))
-		s.hasForeignBytes = true
-		s.isUncertain = s.missingCount > 0 || s.delay > 2*overflowDelay
 	}
 	return s
 }

@@ -26,6 +26,7 @@ type inbound struct {
 	receivedBytes, paddedBytes uint64
 	queueDetector
 	foreign foreignTraffic
+	windows windowCounter
 	// isTested is set if padding has arrived since the last update.
 	isTested bool
 }
@@ -142,6 +143,8 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	}
 	port.recordSample(&s, paddedBytes)
 	state.recordSample(&s, paddedBytes)
+	port.windows.addSample(wire.NewTimestamp(arrivedAt-s.delay), &s)
+	state.windows.addSample(reception.Header.SendTime, &s)
 	if records.HasPortOffset {
 		state.recordPortOffset(&s, records.PortOffset)
 	}
@@ -181,7 +184,9 @@ func (p *inboundPath) recordPortOffset(s *sample, offset uint32) {
 	} else if age := s.arrivedAt - p.senderPort[len(p.senderPort)-1].arrivedAt; age < 0 || age < logRetention && int32(offset-p.portOffset) < 0 {
 		return
 	}
-	p.senderPort.addSample(&sample{arrivedAt: s.arrivedAt, delay: s.delay, delayingBytes: s.delayingBytes, wireBytes: int(offset - p.portOffset)})
+	p.senderPort.addSample(&sample{
+		arrivedAt: s.arrivedAt, delay: s.delay, delayingBytes: s.delayingBytes, wireBytes: int(offset - p.portOffset), isUncertain: s.delay > 2*overflowDelay,
+	})
 	p.portOffset = offset
 }
 
@@ -201,6 +206,7 @@ func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 		p.recordQueue(measurement{fit.rateBps, fit.getStart()}, fit.isOverflow)
 		if fit.isOverflow {
 			p.overflowEnd = now + exchangeDuration
+			p.suspectedCut.recordOverflow(measurement{measuredAt: fit.getStart()})
 		}
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
@@ -259,9 +265,15 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
 	port.measureOwnLoad(elapsed, port.receivedBytes, port.paddedBytes)
 	port.delivery = n.sumInboundDelivery(now, provider)
+	if result, ok := port.windows.takeResult(now); ok {
+		port.testResults.addResult(&result)
+	}
 	n.combineParts(now, resourceKey{provider: uint32(provider), isInbound: true}, output, &port.resource)
+	if n.hasSiblings {
+		port.windows.clockOffset, port.windows.expiresAt = wire.Timestamp(n.clockOffset.Load()), now+testPeriod
+	}
 	if port.isTested {
-		port.recordBound(port.arrivals.selectBins(start, now).computeBound())
+		port.recordArrivalBound(port.arrivals.selectBins(start, now).computeBound())
 	}
 	port.updateBackoff(now, port.isAtLimit(now))
 	port.foreign.loadBps = port.getForeignLoad()
@@ -272,13 +284,16 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 		if state.load.update(state.receivedBytes, elapsed); state.isTested {
 			output.addFeedback(received, state.describeBounds(start, now))
 		}
+		if result, ok := state.windows.takeResult(now); ok {
+			output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackTestResult, SendTime: result.getStart(), WindowKbps: result.ratesKbps})
+		}
 		state.wasTested, state.isTested = state.isTested, false
 		if now > state.foreignUntil {
 			state.foreign.loadBps = 0
 		}
 		received.restoreBackup(now, output)
 	}
-	if port.isBusy() || port.getTestLevel(now) > 0 {
+	if port.isBusy(now) || port.getTestLevel(now) > 0 {
 		n.divideInboundPort(now, provider, output)
 	}
 }

@@ -65,7 +65,7 @@ func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.Get
 // From level 1 on, idle paths join if fewer than referenceCount are loaded.
 func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *resource, getLoad func(*path) *loadMeter) (shares []testShare) {
 	level, minLoadBps, sumBps := port.getTestLevel(now), minCapacityBps, 0.0
-	if port.isBusy() || level > 0 { // The paths that are left out then have at most a quarter of the capacity.
+	if port.isBusy(now) || level > 0 { // The paths that are left out then have at most a quarter of the capacity.
 		minLoadBps = min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
 	}
 	for _, isIdle := range [...]bool{false, true} {
@@ -105,26 +105,45 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 	}
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
+		state.isTestLimited = port.isBusy(now) || state.hasGrant(now)
+		if state.hasSurged() || port.hasSurged() {
+			state.suspectedCut.discardIfNew(now)
+			port.suspectedCut.discardIfNew(now)
+		}
 		if foreignBps := state.getForeignLoad(); foreignBps > idleBps && (state.leader == nil || state.ownLoad.getRate() > idleBps) {
 			output.addFeedback(&peer.paths[provider], wire.LoadFeedback{Kind: wire.FeedbackForeignLoad, PathKbps: toKbps(foreignBps)})
 		}
-		state.tests[senderTest].rateBps = 0
-		state.tests[receiverTest].rateBps = min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
+		rateBps := min(state.computeReceiverTestRate(now), port.getMaxPadding(len(testBoosts)-1))
+		state.tests[senderTest].rateBps, state.tests[receiverTest].rateBps = 0, rateBps
+		if state.hasForeignLoad() { // Only the sender's clock is the same for all parts of the path.
+			state.tests[senderTest].rateBps, state.tests[receiverTest].rateBps = min(rateBps, state.getPadding(now)), min(rateBps, state.getReceiverPadding(now))
+		}
 	}
+	paddingBps := 0.0
 	for _, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.ownLoad }) {
 		state := &share.outbound
-		rateBps := min(share.paddingBps, state.getMaxPadding(state.getTestLevel(now)))
+		rateBps := min(max(share.paddingBps, min(state.tests[senderTest].rateBps, share.maxPaddingBps)), state.getMaxPadding(state.getTestLevel(now)))
 		if state.hasGrant(now) { // The receiver's other paths are not tested at this time.
 			rateBps = min(rateBps, 2*state.maxPaddingBps)
 		}
-		state.tests[senderTest].rateBps = rateBps
+		state.tests[senderTest].rateBps, paddingBps = rateBps, paddingBps+rateBps
 	}
+	port.isTestLimited = port.leader != nil || paddingBps < port.getPadding(now)*2/3
+	n.requestTestResults(now, provider, output)
 	for _, peer := range n.peers {
 		sent := &peer.paths[provider]
 		if state := &sent.outbound; state.tests[senderTest].rateBps+state.tests[receiverTest].rateBps > 0 || now-state.burstAt < burstQueueDuration {
 			n.testedPaths = append(n.testedPaths, sent)
 		}
 	}
+}
+
+// getReceiverPadding returns the padding that the test of the receiver's port needs.
+func (p *outboundPath) getReceiverPadding(now time.Duration) float64 {
+	if p.hasGrant(now) && !p.isNearlyFull(p.load.getMean()) { // Queues on several full paths would pass for one at that port.
+		return p.paddingBps
+	}
+	return p.ownLoad.getRate() * (testBoosts[0] - 1)
 }
 
 // computeReceiverTestRate returns the padding that tests both the path and the receiver's port.

@@ -35,6 +35,8 @@ type outboundPath struct {
 	tests   [testCount]padder
 	burst   padder
 	burstAt time.Duration
+	// requestedAt is the time of the last wire.FeedbackTestRequest.
+	requestedAt time.Duration
 }
 
 type outboundPort struct {
@@ -80,8 +82,12 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	state.rawDelay = feedback.RawDelay
 	switch feedback.Kind {
 	case wire.FeedbackBound:
-		state.recordBound(pathResult)
-		port.recordBound(portResult)
+		state.recordArrivalBound(pathResult)
+		port.recordArrivalBound(portResult)
+	case wire.FeedbackTestRequest:
+		sent.inbound.windows.clockOffset, sent.inbound.windows.expiresAt = feedback.SendTime, now+requestLifetime
+	case wire.FeedbackTestResult:
+		n.handleTestResult(sent, &feedback)
 	case wire.FeedbackQueue, wire.FeedbackOverflow:
 		isOverflow, pathBps, portBps := feedback.Kind == wire.FeedbackOverflow, state.getCapacity(), port.getCapacity()
 		n.attributeQueue(sent, pathResult, portResult, isOverflow)
@@ -112,7 +118,7 @@ func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) 
 	}
 	p.grantBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
 	p.grant.SetRate(p.grantBps)
-	p.grant.LimitBacklog(now, p.grant.getMaxBacklog()) // A tiny rate grant leaves seconds of it.
+	p.grant.trimBacklog(now)
 	p.grantEnd.Store(int64(now + grantLifetime))
 }
 
@@ -122,17 +128,30 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	if state.hasSurged() || port.hasSurged() {
 		return
 	}
+	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
+	if isOverflow && !isBurst && pathQueue.rateBps < state.getCapacity()*fullUtilization {
+		delivered := pathQueue
+		if state.isShared { // The rate includes foreignTraffic.
+			delivered.rateBps = 0
+		}
+		state.suspectedCut.recordOverflow(delivered)
+		port.suspectedCut.recordOverflow(delivered)
+	}
 	if isOverflow && state.isShared {
 		state.recordSharedOverflow(pathQueue.measuredAt)
 	}
-	if portQueue.rateBps > 0 {
-		isCertain := pathQueue.rateBps == 0 && (!state.isShared || !isOverflow && !state.isBusy()) || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
+	// Full shared paths are tested together, so their own queues coincide.
+	isPathTest := !isOverflow && state.hasForeignLoad() && !state.estimate.isReduced() && state.isNearlyFull(state.load.getPeak()) && portQueue.rateBps < port.getCapacity()/2
+	if portQueue.rateBps > 0 && !isPathTest {
+		isCertain := pathQueue.rateBps == 0 && (!state.isShared || !isOverflow && !state.isBusy(pathQueue.measuredAt)) || !isOverflow && portQueue.rateBps > port.getCapacity()*fullUtilization
 		// The bytes of a port with one loaded path fit as well as those of that path, but for chance.
 		isPathFull := !isOverflow && math.Abs(portQueue.rateBps/state.getCapacity()-1) < 1-fullUtilization && portQueue.rateBps < port.getCapacity()/2
 		n.recordPortQueue(sent, portQueue, isOverflow, isCertain && !isPathFull)
 	}
 	isPortFull := max(portQueue.rateBps, port.load.getPeak(), port.load.getRate()-state.load.getRate()+pathQueue.rateBps) > port.getCapacity()*fullUtilization
-	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
+	if state.hasForeignLoad() && !isOverflow { // The fitted rates may be 15% too low.
+		isPortFull = isPortFull || port.getRecentBound(pathQueue.measuredAt) > port.getCapacity()*fullUtilization
+	}
 	// Without load of its own, the path has only seen the queue of another.
 	hasLoad := pathQueue.rateBps > minCapacityBps || isOverflow && pathQueue.rateBps > 0 && (state.load.getPeak() > minCapacityBps || isBurst)
 	switch {

@@ -19,12 +19,16 @@ import (
 const (
 	// A part with less than idleBps carries only probes.
 	idleBps = 50e3
-	// sharedSlack is the fraction of the capacity that bulk leaves for a cut within the error of the bounds.
-	sharedSlack = 0.013
+	// sharedSlack is the fraction of the capacity that bulk leaves for the errors of the parts' shares.
+	sharedSlack = 0.01
+	// unsettledSharesSlack is added after an overflow. While loads change fast, the shares can sum to over 1.
+	unsettledSharesSlack = 0.03
+	// sharedTestBoost makes up for the errors of the parts' padding, so that a test keeps a full link busy.
+	sharedTestBoost = 0.045
+	// sharedResultDelay is how much longer the result of a test takes on a shared link.
+	sharedResultDelay = 3 * updateInterval / 2
 	// The fitted queue rates of a healthy shared link are at least sharedQueueBias too low.
 	sharedQueueBias = 0.025
-	// sharedBoundError is how much too high a bound may be, because it takes the other parts' load as constant.
-	sharedBoundError = 0.08
 )
 
 // part is the state of a resource that depends on the other parts. The zero value is the only part.
@@ -41,6 +45,9 @@ type part struct {
 	overflowAt time.Duration
 	// delivery is the sum of this member's parts.
 	delivery delivery
+	// testResults leaves out untestedBps, the load of a port's paths that are too small for a test.
+	testResults testHistory
+	untestedBps float64
 	// isCandidate is set if the part has enough of the load to measure.
 	isCandidate bool
 	// leader is nil for the part that measures.
@@ -65,7 +72,9 @@ type Siblings struct {
 	// WithheldFraction of every port and path is left to the members that Loads does not cover.
 	WithheldFraction float64
 	// ClockOffset converts the node's clock into the one that times the load tests of all members.
-	ClockOffset wire.Timestamp
+	// The previous one stays in use unless HasClockOffset is set.
+	ClockOffset    wire.Timestamp
+	HasClockOffset bool
 }
 
 // SetSiblings takes effect within updateInterval.
@@ -75,7 +84,9 @@ func (n *Node) SetSiblings(siblings Siblings) {
 		key := resourceKey{load.GetPeer(), load.GetProvider(), load.GetIsInbound()}
 		loads[key] = append(loads[key], load)
 	}
-	n.clockOffset.Store(uint32(siblings.ClockOffset))
+	if siblings.HasClockOffset {
+		n.clockOffset.Store(uint32(siblings.ClockOffset))
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.hasSiblings = siblings.Exist
@@ -136,8 +147,14 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 	for _, sibling := range siblings {
 		first.mergeEstimate(now, sibling, output)
 	}
-	first.measureOverflow(now, n.sumDelivery(key, first.delivery), output)
+	previousBps := first.estimate.measuredBps
+	first.measureOverflow(now, n.sumDelivery(key, first.delivery))
+	result := n.exchangeTestResults(now, siblings, parts)
 	own := first.describeState(now, key)
+	if result != nil {
+		own.TestIndex, own.TestRatesKbps = result.index, result.ratesKbps[:]
+	}
+	output.hasChanged = output.hasChanged || first.estimate.measuredBps != previousBps
 	own.Member, own.LoadBps, own.PaddingBps = n.member, float32(ownBps), float32(ownPaddingBps)
 	for _, r := range parts {
 		if r != first {
@@ -222,26 +239,20 @@ func (r *resource) isSteady() bool {
 // getForeignWeight rises from 0 to 1 with the errors that the other parts cause.
 func (p *part) getForeignWeight() float64 { return min(4*p.foreignShare, 1) }
 
-// getBurstError returns by how much one datagram of the other parts can raise a bound of rateBps.
-func (p *part) getBurstError(rateBps float64) float64 {
-	const burstBps, maxFraction = 8 * wire.UnderlayMTU * float64(time.Second/testDuration), 0.05
-	return p.getForeignWeight() * min(burstBps, rateBps*maxFraction)
-}
+func (p *part) hasForeignLoad() bool { return p.foreignShare > tolerance }
 
 // isDivided reports whether each part is always held to its share. A few flows that move between
-// members can overload what a deep cut has left.
-func (r *resource) isDivided() bool {
-	return r.estimate.getCapacity() < r.estimate.declaredBps/3 && r.foreignShare > tolerance && r.isBusy()
+// members can overload what a deep cut has left, and the controller does not know of doubt.
+func (r *resource) isDivided(now time.Duration) bool {
+	isOverplanned := r.getLimit(now) < r.getPlannedLoad()*(1-tolerance)
+	return (r.estimate.getCapacity() < r.estimate.declaredBps/3 || isOverplanned) && r.hasForeignLoad() && r.isBusy(now)
 }
 
-// getOwnLimit returns this part's share of getLimit. Spare capacity beyond the noise of the loads is
-// open to every part.
+// getOwnLimit returns this part's share of getLimit, with at least minSpareShare of the spare capacity so that a
+// small share can grow. If each part could take all of that, the load would oscillate.
 func (r *resource) getOwnLimit(now time.Duration) float64 {
-	const minShare, shareError, noiseFraction = 0.005, 0.01, 0.05
+	const minShare, shareError, minSpareShare = 0.005, 0.01, 0.3
 	limitBps := r.getLimit(now)
-	spareBps := max(limitBps*(1-noiseFraction)-r.load.getPeak(), 0)
-	if r.isDivided() {
-		spareBps /= 2
-	}
+	spareBps := max(minSpareShare-r.getShare(), 0) * max(limitBps-r.load.getPeak(), 0)
 	return min(limitBps*max(r.getShare()*(1-shareError*r.foreignShare), minShare)+spareBps, limitBps)
 }

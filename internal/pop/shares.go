@@ -68,6 +68,7 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 		lease.Running |= remote.getReachedSiblings()
 	}
 	var resourceLoads []*controlv1.ResourceLoad
+	var clockReferences [wire.MaxMembers][]*controlv1.ClockReference
 	routeLoads := map[*aggregate][]*controlv1.RouteLoad{}
 	for sibling := range n.siblings.allLinks {
 		loads := sibling.loads.getLoads(n.mesh.Now())
@@ -75,6 +76,7 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 			continue
 		}
 		lease.Known.Add(sibling.index)
+		clockReferences[sibling.index] = loads.GetClockReferences()
 		resourceLoads = append(resourceLoads, loads.GetResources()...)
 		for _, load := range loads.GetAggregates() {
 			if egress := config.findNeighbor(wire.PoPID(load.GetEgress())); egress != nil {
@@ -83,9 +85,11 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 			}
 		}
 	}
-	fraction := lease.GetFraction()
+	fraction, first := lease.GetFraction(), (lease.Known | lease.Running&view.Joined).First()
+	clockOffset, hasClockOffset := n.computeTestClockOffset(config, first, clockReferences[first])
 	n.capacity.SetSiblings(capacity.Siblings{
-		Self: n.self.Index, Exist: n.hasSiblings(), Loads: resourceLoads, WithheldFraction: 1 - fraction, ClockOffset: n.getTestClockOffset(),
+		Self: n.self.Index, Exist: n.hasSiblings(), Loads: resourceLoads, WithheldFraction: 1 - fraction,
+		ClockOffset: clockOffset, HasClockOffset: hasClockOffset,
 	})
 	n.self.leasedFraction.Store(math.Float64bits(fraction))
 	for egress := range config.allNeighbors {
@@ -93,20 +97,6 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 			traffic.SetSiblingLoads(routeLoads[traffic], 1-fraction)
 		}
 	}
-}
-
-// getTestClockOffset converts the node's clock into that of the first member that it reaches. The delay of
-// the LAN is negligible beside a load test.
-func (n *Node) getTestClockOffset() wire.Timestamp {
-	if first := n.siblings.findLink((n.siblings.members.GetView().Working | 1<<n.self.Index).First()); first != nil {
-		measurements, _ := first.peer.AppendMeasurements(nil)
-		for _, path := range measurements {
-			if path.IsHeard {
-				return -path.InboundRawDelay
-			}
-		}
-	}
-	return 0
 }
 
 // hasQuorum compares with the most PoPs that the node has reached, because some pairs may have no path.
@@ -130,7 +120,7 @@ func (n *neighbor) getReachedSiblings() wire.MemberSet {
 
 // sendLoads sends the node's loads to each other member: over the LAN, or else through a PoP that reaches it.
 func (n *Node) sendLoads(config *snapshot, sequence uint8) {
-	loads := &controlv1.MemberLoads{Resources: n.capacity.ListLoads()}
+	loads := &controlv1.MemberLoads{Resources: n.capacity.ListLoads(), ClockReferences: n.listClockReferences(config)}
 	for egress := range config.allNeighbors {
 		for traffic := range egress.allAggregates {
 			if routes := traffic.ListLoads(); len(routes) > 0 {

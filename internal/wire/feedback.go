@@ -5,6 +5,9 @@ import "encoding/binary"
 // PortOffsetSize is the size of the value of a RecordPortOffset.
 const PortOffsetSize = 4
 
+// TestWindowCount is the number of time windows in which the result of a load test is counted.
+const TestWindowCount = 6
+
 // FeedbackKind says what a LoadFeedback describes.
 type FeedbackKind uint8
 
@@ -34,6 +37,11 @@ const (
 	FeedbackDelivery
 	// FeedbackLossyDelivery is a FeedbackDelivery for a queue that dropped datagrams.
 	FeedbackLossyDelivery
+	// FeedbackTestRequest asks the receiver of a path for a FeedbackTestResult of the next load tests.
+	// SendTime is the offset from the sender's clock to the clock that times them.
+	FeedbackTestRequest
+	// FeedbackTestResult gives WindowKbps for the load test that started at SendTime on that clock.
+	FeedbackTestResult
 )
 
 // IsSentOnce is false for the kinds that a later record repeats.
@@ -52,16 +60,36 @@ type LoadFeedback struct {
 	SendTime Timestamp
 	// RawDelay is the base delay, including the offset between the two clocks.
 	RawDelay Timestamp
+	// WindowKbps is encoded only in a FeedbackTestResult.
+	WindowKbps [TestWindowCount]uint32
+}
+
+const (
+	minFeedbackSize = 30
+	maxFeedbackSize = minFeedbackSize + 4*TestWindowCount
+)
+
+func (k FeedbackKind) getEncodedSize() int {
+	if k == FeedbackTestResult {
+		return maxFeedbackSize
+	}
+	return minFeedbackSize
 }
 
 // Append appends the encoded feedback to buffer.
 func (f LoadFeedback) Append(buffer []byte) []byte {
-	buffer, _ = binary.Append(buffer, binary.BigEndian, f) // It fails only for fields of variable size.
-	return buffer
+	var encoded [maxFeedbackSize]byte
+	_, _ = binary.Encode(encoded[:], binary.BigEndian, f) // It fails only for fields of variable size.
+	return append(buffer, encoded[:f.Kind.getEncodedSize()]...)
 }
 
 // ParseLoadFeedback decodes the value of a RecordLoadFeedback.
 func ParseLoadFeedback(value []byte) (feedback LoadFeedback, ok bool) {
-	_, err := binary.Decode(value, binary.BigEndian, &feedback)
+	if len(value) == 0 || len(value) < FeedbackKind(value[0]).getEncodedSize() {
+		return feedback, false
+	}
+	var encoded [maxFeedbackSize]byte
+	copy(encoded[:FeedbackKind(value[0]).getEncodedSize()], value)
+	_, err := binary.Decode(encoded[:], binary.BigEndian, &feedback)
 	return feedback, err == nil && feedback.Provider < MaxProviders
 }

@@ -23,11 +23,13 @@ const (
 
 // MemberLoads is what one member of a PoP uses of the limits that it shares with the others.
 type MemberLoads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aggregates    []*AggregateLoad       `protobuf:"bytes,1,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
-	Resources     []*ResourceLoad        `protobuf:"bytes,2,rep,name=resources,proto3" json:"resources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Aggregates []*AggregateLoad       `protobuf:"bytes,1,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
+	Resources  []*ResourceLoad        `protobuf:"bytes,2,rep,name=resources,proto3" json:"resources,omitempty"`
+	// Empty while the LAN reaches every other member.
+	ClockReferences []*ClockReference `protobuf:"bytes,3,rep,name=clock_references,json=clockReferences,proto3" json:"clock_references,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberLoads) Reset() {
@@ -74,6 +76,83 @@ func (x *MemberLoads) GetResources() []*ResourceLoad {
 	return nil
 }
 
+func (x *MemberLoads) GetClockReferences() []*ClockReference {
+	if x != nil {
+		return x.ClockReferences
+	}
+	return nil
+}
+
+// ClockReference is a path from a member of another PoP. Its raw delays at two members differ by the offset between their clocks.
+type ClockReference struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Peer     uint32                 `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Member   uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Provider uint32                 `protobuf:"varint,3,opt,name=provider,proto3" json:"provider,omitempty"`
+	// The base delay in microseconds, including the offset from the sender's clock.
+	RawDelay      uint32 `protobuf:"fixed32,4,opt,name=raw_delay,json=rawDelay,proto3" json:"raw_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReference) Reset() {
+	*x = ClockReference{}
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReference) ProtoMessage() {}
+
+func (x *ClockReference) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReference.ProtoReflect.Descriptor instead.
+func (*ClockReference) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReference) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *ClockReference) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *ClockReference) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *ClockReference) GetRawDelay() uint32 {
+	if x != nil {
+		return x.RawDelay
+	}
+	return 0
+}
+
 // AggregateLoad is the traffic that the member's sites offer for one egress PoP and class.
 type AggregateLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -86,7 +165,7 @@ type AggregateLoad struct {
 
 func (x *AggregateLoad) Reset() {
 	*x = AggregateLoad{}
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +177,7 @@ func (x *AggregateLoad) String() string {
 func (*AggregateLoad) ProtoMessage() {}
 
 func (x *AggregateLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +190,7 @@ func (x *AggregateLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AggregateLoad.ProtoReflect.Descriptor instead.
 func (*AggregateLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AggregateLoad) GetEgress() uint32 {
@@ -149,7 +228,7 @@ type RouteLoad struct {
 
 func (x *RouteLoad) Reset() {
 	*x = RouteLoad{}
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +240,7 @@ func (x *RouteLoad) String() string {
 func (*RouteLoad) ProtoMessage() {}
 
 func (x *RouteLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +253,7 @@ func (x *RouteLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteLoad.ProtoReflect.Descriptor instead.
 func (*RouteLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteLoad) GetRoute() uint32 {
@@ -226,15 +305,19 @@ type ResourceLoad struct {
 	// All members adopt the estimate with the highest version.
 	EstimateVersion uint32 `protobuf:"varint,12,opt,name=estimate_version,json=estimateVersion,proto3" json:"estimate_version,omitempty"`
 	// The part of this member's load that is delivered behind a standing queue, and the part without one.
-	QueuedBps     float32 `protobuf:"fixed32,13,opt,name=queued_bps,json=queuedBps,proto3" json:"queued_bps,omitempty"`
-	UnqueuedBps   float32 `protobuf:"fixed32,14,opt,name=unqueued_bps,json=unqueuedBps,proto3" json:"unqueued_bps,omitempty"`
+	QueuedBps   float32 `protobuf:"fixed32,13,opt,name=queued_bps,json=queuedBps,proto3" json:"queued_bps,omitempty"`
+	UnqueuedBps float32 `protobuf:"fixed32,14,opt,name=unqueued_bps,json=unqueuedBps,proto3" json:"unqueued_bps,omitempty"`
+	// What this member's links have delivered in each time window of the last load test. test_index counts
+	// the periods of the clock that all members follow.
+	TestIndex     uint32   `protobuf:"varint,15,opt,name=test_index,json=testIndex,proto3" json:"test_index,omitempty"`
+	TestRatesKbps []uint32 `protobuf:"varint,16,rep,packed,name=test_rates_kbps,json=testRatesKbps,proto3" json:"test_rates_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResourceLoad) Reset() {
 	*x = ResourceLoad{}
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +329,7 @@ func (x *ResourceLoad) String() string {
 func (*ResourceLoad) ProtoMessage() {}
 
 func (x *ResourceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_loads_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_loads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +342,7 @@ func (x *ResourceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceLoad.ProtoReflect.Descriptor instead.
 func (*ResourceLoad) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_loads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResourceLoad) GetPeer() uint32 {
@@ -360,16 +443,36 @@ func (x *ResourceLoad) GetUnqueuedBps() float32 {
 	return 0
 }
 
+func (x *ResourceLoad) GetTestIndex() uint32 {
+	if x != nil {
+		return x.TestIndex
+	}
+	return 0
+}
+
+func (x *ResourceLoad) GetTestRatesKbps() []uint32 {
+	if x != nil {
+		return x.TestRatesKbps
+	}
+	return nil
+}
+
 var File_vasterline_control_v1_loads_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"!vasterline/control/v1/loads.proto\x12\x15vasterline.control.v1\"\x96\x01\n" +
+	"!vasterline/control/v1/loads.proto\x12\x15vasterline.control.v1\"\xe8\x01\n" +
 	"\vMemberLoads\x12D\n" +
 	"\n" +
 	"aggregates\x18\x01 \x03(\v2$.vasterline.control.v1.AggregateLoadR\n" +
 	"aggregates\x12A\n" +
-	"\tresources\x18\x02 \x03(\v2#.vasterline.control.v1.ResourceLoadR\tresources\"w\n" +
+	"\tresources\x18\x02 \x03(\v2#.vasterline.control.v1.ResourceLoadR\tresources\x12P\n" +
+	"\x10clock_references\x18\x03 \x03(\v2%.vasterline.control.v1.ClockReferenceR\x0fclockReferences\"u\n" +
+	"\x0eClockReference\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1a\n" +
+	"\bprovider\x18\x03 \x01(\rR\bprovider\x12\x1b\n" +
+	"\traw_delay\x18\x04 \x01(\aR\brawDelay\"w\n" +
 	"\rAggregateLoad\x12\x16\n" +
 	"\x06egress\x18\x01 \x01(\rR\x06egress\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x128\n" +
@@ -380,7 +483,7 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\voffered_bps\x18\x03 \x01(\x02R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCount\"\xd6\x03\n" +
+	"flow_count\x18\x04 \x01(\rR\tflowCount\"\x9d\x04\n" +
 	"\fResourceLoad\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x1d\n" +
@@ -399,7 +502,10 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\x10estimate_version\x18\f \x01(\rR\x0festimateVersion\x12\x1d\n" +
 	"\n" +
 	"queued_bps\x18\r \x01(\x02R\tqueuedBps\x12!\n" +
-	"\funqueued_bps\x18\x0e \x01(\x02R\vunqueuedBpsB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"\funqueued_bps\x18\x0e \x01(\x02R\vunqueuedBps\x12\x1d\n" +
+	"\n" +
+	"test_index\x18\x0f \x01(\rR\ttestIndex\x12&\n" +
+	"\x0ftest_rates_kbps\x18\x10 \x03(\rR\rtestRatesKbpsB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_loads_proto_rawDescOnce sync.Once
@@ -413,22 +519,24 @@ func file_vasterline_control_v1_loads_proto_rawDescGZIP() []byte {
 	return file_vasterline_control_v1_loads_proto_rawDescData
 }
 
-var file_vasterline_control_v1_loads_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_vasterline_control_v1_loads_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_vasterline_control_v1_loads_proto_goTypes = []any{
-	(*MemberLoads)(nil),   // 0: vasterline.control.v1.MemberLoads
-	(*AggregateLoad)(nil), // 1: vasterline.control.v1.AggregateLoad
-	(*RouteLoad)(nil),     // 2: vasterline.control.v1.RouteLoad
-	(*ResourceLoad)(nil),  // 3: vasterline.control.v1.ResourceLoad
+	(*MemberLoads)(nil),    // 0: vasterline.control.v1.MemberLoads
+	(*ClockReference)(nil), // 1: vasterline.control.v1.ClockReference
+	(*AggregateLoad)(nil),  // 2: vasterline.control.v1.AggregateLoad
+	(*RouteLoad)(nil),      // 3: vasterline.control.v1.RouteLoad
+	(*ResourceLoad)(nil),   // 4: vasterline.control.v1.ResourceLoad
 }
 var file_vasterline_control_v1_loads_proto_depIdxs = []int32{
-	1, // 0: vasterline.control.v1.MemberLoads.aggregates:type_name -> vasterline.control.v1.AggregateLoad
-	3, // 1: vasterline.control.v1.MemberLoads.resources:type_name -> vasterline.control.v1.ResourceLoad
-	2, // 2: vasterline.control.v1.AggregateLoad.routes:type_name -> vasterline.control.v1.RouteLoad
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: vasterline.control.v1.MemberLoads.aggregates:type_name -> vasterline.control.v1.AggregateLoad
+	4, // 1: vasterline.control.v1.MemberLoads.resources:type_name -> vasterline.control.v1.ResourceLoad
+	1, // 2: vasterline.control.v1.MemberLoads.clock_references:type_name -> vasterline.control.v1.ClockReference
+	3, // 3: vasterline.control.v1.AggregateLoad.routes:type_name -> vasterline.control.v1.RouteLoad
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_loads_proto_init() }
@@ -442,7 +550,7 @@ func file_vasterline_control_v1_loads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_loads_proto_rawDesc), len(file_vasterline_control_v1_loads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,50 @@
+package capacity
+
+import (
+	"time"
+
+	"vasterline.dev/vasterline/internal/route"
+)
+
+// getSlack returns the fraction of the capacity that bulk leaves for the error of the estimate.
+func (r *resource) getSlack() float64 {
+	if r.estimate.isReduced() {
+		return route.MeasuredCapacitySlack
+	}
+	return 0
+}
+
+// getMaxUtilization includes padding, of which a reduced link has more.
+func (r *resource) getMaxUtilization() float64 { return policerUtilization - r.getSlack()*2/3 }
+
+// getLimit returns the rate, without padding, above which bulk is dropped.
+func (r *resource) getLimit(now time.Duration) float64 {
+	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
+	// The queues of a healthy shared link often look like a small cut, so it has a constant slack instead.
+	slack := sharedSlack*r.getForeignWeight() + r.estimate.getSmallCutSlack(now)*(1-r.getForeignWeight())
+	limitBps := capacityBps*min(utilization, policerUtilization-slack) - policerMarginBps
+	if r.leader != nil {
+		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
+	}
+	if r.isInDoubt(now) {
+		limitBps = min(limitBps, r.getDoubtLimit(now))
+	}
+	// The padding of the last second is less than that of the next if the level has risen.
+	const dutyCycle = float64(testDuration) / float64(time.Second)
+	nextPaddingBps := (r.getTotalPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
+	deliveredBps := r.suspectedCut.getMaxCapacity(now)
+	if !r.isTestLimited {
+		slack += unsettledSharesSlack * r.getForeignWeight()
+	}
+	limitBps = min(limitBps, deliveredBps*(policerUtilization-slack-r.getSlack()/3)-policerMarginBps)
+	return max(limitBps-max(r.padding.getMean(), nextPaddingBps), min(capacityBps, deliveredBps)/2)
+}
+
+// getDoubtLimit includes padding.
+func (r *resource) getDoubtLimit(now time.Duration) float64 {
+	minBps := r.getCapacity() * minDoubtUtilization
+	if r.hasForeignLoad() && now < r.limitedUntil { // A link that was not quite full hides a deeper cut.
+		minBps = min(minBps, r.getRecentBound(now)*maxJitterFactor*route.TargetUtilization)
+	}
+	return max(r.getRecentBound(now)*(r.getMaxUtilization()-conclusiveMargin)-policerMarginBps, minBps)
+}
