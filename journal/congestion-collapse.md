@@ -153,3 +153,67 @@ It takes many idle edges per PoP: with many calls, 0.1.0 frees enough by ending 
 - A bucket counted time, not tokens, so a debt from an idle edge's grant of 4 a second outlasted a rise to 256.
 - That grant also spaced heartbeats 250 ms apart, which the PoP did not take for activity. It can still throttle an edge for its first 0.6 s of traffic.
 - Comparing admitted datagrams with those on the network found 90% more under heavy jitter: load tests, which a falling delay starts, and their feedback.
+
+## Third round: the queue was in the emulator
+
+The measurement is now `bench/starvation/run.sh`. Its first runs showed that the two-stage thresholds had lost the 32-core result too: 2.4% from 15 s.
+
+A run at full size needs a whole machine for a minute. So I scaled the lab down to 44 to 60 PoPs on 8 cores, with about a tenth idle, and ran six such machines at a time. They
+collapsed in the same way. A temporary build logged each node's state and the origin of its control datagrams every second. In a collapse of 48 PoPs:
+
+| | Before the loops | 2 to 8 s after them |
+| --- | --- | --- |
+| PoPs that are busy; overloaded | 0; 0 | 44 to 48; 8 to 21 |
+| Route probes and replies a second | 700 | 19,000 to 53,000 |
+| Load feedback a second | 200 | 10,000 to 54,000 |
+| Load test datagrams a second | 1,000 | 12,000 to 19,000 |
+| The emulator's three workers: cores running, and waiting for a core | 1.8, 0.5 | 1.6, 1.6 |
+
+The emulator was over a second late, although its weight is up to 68 times a PoP's. Its workers waited as long as they ran, probably behind each other and the traffic hosts, so a worker for every
+third core could use only a sixth of the machine. A queue there is the worst case: it has no priority for calls, and the PoPs behind it see little delay of their own.
+They stayed between the two thresholds, at full rates, and kept it full.
+
+### Options
+
+Voice loss from 15 s, in percent. 50 PoPs on 8 cores, one figure per run. All but the first row read a shard's whole backlog.
+
+| Emulator | PoPs | Loss |
+| --- | --- | --- |
+| Unchanged | Unchanged | 95, 86 |
+| A turn reads up to 1,024 messages of a shard, not 64 | Unchanged | 72, 45 |
+| Workers pinned to cores that the traffic hosts avoid | Unchanged | 0.11, 6.9, 3.5 |
+| Not pinned | Rates stay low until the node is no longer busy, and a busy node sends no load tests | 0.011, 0.008, 0.031 |
+| Pinned | The same | 0.017, 0.002, 0.003 |
+| Workers locked to their threads | The same | 0.008, 1.1, 0.64 |
+| Most nodes under `SCHED_IDLE` | The same | 0.29, 3.5, 2.2 |
+| 5 workers, not 3 | The same | 0, 0, 0 |
+| **5 workers** | **Rates stay low; load tests unchanged** | 0 in six runs |
+
+My first guess was the bound of 64 messages, and it was the smallest part. More workers cost the emulator 10% more CPU time. Pinning would make two labs share the same cores.
+
+With 60 PoPs, often under 5% of the machine is idle. None of these then showed a gain in six runs each, so none was kept:
+
+| Addition | Runs that lost 0.1% or more |
+| --- | --- |
+| None | 2 |
+| No load tests while busy | 1 |
+| No feedback about queues while overloaded | 1 |
+| An overloaded node sheds other classes after 60 ms, and calls after 500 ms | 2 |
+| All three | 3 |
+
+### At full size
+
+120 PoPs on an otherwise idle 32-core machine. The first two rows alternated on one host, and the last two on another.
+
+| Build | 32 cores: from 15 s | 22 cores: from 13.5 to 15 s | 22 cores: from 15 s |
+| --- | --- | --- | --- |
+| 0.1.0 | 76% | 87%, 75% | Nearly all, twice |
+| Two-stage thresholds | 2.4% | 86%, 77% | Nearly all, twice |
+| With the emulator's changes | 0 | 8.0%, 11% | 0.0013%, 0 |
+| Also low rates until no longer busy, and [huge pages](lab-cpu.md#a-third-attempt) | 0 | 0.28%, 0.07% | 0, 0 |
+
+**So much of this round's gain is the lab's, not the nodes'.** The 0.1.0 binary has its own, older emulator, and its nodes were not run behind the new one. The test in
+virtual time has no emulator, and there 0.1.0 loses 9 to 29%.
+
+The report dates a lost packet by its send time plus the flow's last delay. After a collapse, that moves earlier losses into later windows, and the script has printed up to 151%.
+It cannot understate the loss from 15 s.

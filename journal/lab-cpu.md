@@ -204,3 +204,18 @@ duration plus 90 s. Whether the run without a report had hung is not known: 240 
 | All replicas stopped | 72 s | A report, failed |
 | The emulator stopped; the supervisor stopped for 15 s | 20 s; 21 s | `no reply to emulator.SetFaults` |
 | The traffic host stopped | 114 s | `no reply to traffic.Collect`, at the timeout |
+
+## A third attempt
+
+44 PoPs under steady traffic on 8 cores. Six machines each ran every row for 8 s, in rotated order. Figures are mean cores, and one machine's runs vary by about 5%.
+
+| Change | PoPs | Edges | Emulator | Outcome |
+| --- | --- | --- | --- | --- |
+| None | 2.87 | 1.44 | 1.60 | |
+| Huge pages at fault time for edges and the emulator | 2.88 | 1.34 | 1.55 | Kept for edges. One run had an emulator p99 of 11.9 ms, against at most 1.9 in all others. |
+| Also for PoPs | 2.68 | 1.34 | 1.56 | Kept |
+| Profile-guided optimization, with a profile of idle PoPs and edges | 2.79 | 1.42 | 1.58 | Not kept: 2%, for 200 s of CPU time per build without a cache |
+| Emulator workers pinned | 2.89 | 1.44 | 1.62 | Not kept |
+| 5 emulator workers, not 3 | 2.81 | 1.38 | 1.76 | Kept, because it [ends a collapse](congestion-collapse.md#third-round-the-queue-was-in-the-emulator) |
+
+Huge pages made the largest PoP 12 MB larger. Its receive buffers, 8 MB that are mostly untouched, had become resident, so they now stay in ordinary pages.
