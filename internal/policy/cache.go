@@ -7,14 +7,14 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// decisionVersions has a number for each group of source sites that changes whenever a decision on
+// decisionVersions has a number for each group of tenants that changes whenever a decision on
 // their packets may. So a revision invalidates little more than the cached decisions of its tenants.
 type decisionVersions [1024]uint64
 
 // lastDecisionVersion is shared by all tables, because a full update starts from an empty one.
 var lastDecisionVersion atomic.Uint64
 
-func (v *decisionVersions) getSlot(id wire.SiteID) *uint64 { return &v[int(id)%len(v)] }
+func (v *decisionVersions) getSlot(id wire.TenantID) *uint64 { return &v[int(id)%len(v)] }
 
 func (b *builder) updateDecisionVersions(previous *Table) {
 	version := lastDecisionVersion.Add(1)
@@ -26,11 +26,7 @@ func (b *builder) updateDecisionVersions(previous *Table) {
 	}
 	b.decisionVersions = previous.decisionVersions
 	for tenantID := range b.drafts {
-		for _, changed := range [...]*tenant{previous.tenants.get(tenantID), b.tenants.get(tenantID)} {
-			for index := 0; changed != nil && index < len(changed.siteIDs); index++ {
-				*b.decisionVersions.getSlot(changed.siteIDs[index]) = version
-			}
-		}
+		*b.decisionVersions.getSlot(tenantID) = version
 	}
 }
 
@@ -47,13 +43,15 @@ type CachedDecision struct {
 
 	isSourceRevoked bool
 	class           wire.ClassID
-	destination     *Site
+	// tenantBits are the low bits of the tenant's ID, which select its slot of decisionVersions.
+	tenantBits  uint16
+	destination *Site
 }
 
 // Classify returns table.Classify(sourceID, flow), but may omit its Rule. flow has no IPv4-mapped
 // address, which ippacket.Parse ensures.
 func (entry *CachedDecision) Classify(table *Table, sourceID wire.SiteID, flow *ippacket.Flow) Decision {
-	version := *table.decisionVersions.getSlot(sourceID)
+	version := *table.decisionVersions.getSlot(wire.TenantID(entry.tenantBits))
 	if entry.destination != nil && entry.version == version && entry.sourceID == sourceID &&
 		entry.sourcePort == flow.SourcePort && entry.destinationPort == flow.DestinationPort &&
 		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.fragment == flow.Fragment &&
@@ -62,9 +60,10 @@ func (entry *CachedDecision) Classify(table *Table, sourceID wire.SiteID, flow *
 	}
 	decision := table.Classify(sourceID, flow)
 	if decision.Verdict == Forward {
+		tenantID := decision.Destination.Tenant
 		*entry = CachedDecision{
-			flow.Source.As16(), flow.Destination.As16(), version, sourceID, flow.SourcePort, flow.DestinationPort,
-			flow.Protocol, flow.DSCP, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, decision.Destination,
+			flow.Source.As16(), flow.Destination.As16(), *table.decisionVersions.getSlot(tenantID), sourceID, flow.SourcePort, flow.DestinationPort,
+			flow.Protocol, flow.DSCP, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, uint16(tenantID), decision.Destination,
 		}
 	}
 	return decision

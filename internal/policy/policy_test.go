@@ -190,7 +190,7 @@ func TestRevisionKeepsCachedDecisionsOfOtherTenants(t *testing.T) {
 	next, err := applyRules(table, &vasterlinev1.Rule{Deny: true})
 	require.NoError(t, err)
 	for siteID, isKept := range map[wire.SiteID]bool{1: false, 1 + sitesPerTenant: true} {
-		require.Equal(t, isKept, *table.decisionVersions.getSlot(siteID) == *next.decisionVersions.getSlot(siteID))
+		require.Equal(t, isKept, *table.decisionVersions.getSlot(table.Site(siteID).Tenant) == *next.decisionVersions.getSlot(table.Site(siteID).Tenant))
 	}
 }
 

@@ -20,6 +20,8 @@ type snapshot struct {
 	bulkClass *policy.Class
 	// pops is indexed by PoP ID and includes this PoP.
 	pops []*popEntry
+	// topologyVersion counts the changes of pops.
+	topologyVersion uint64
 	// ports describes this PoP's own ports. It is also the configuration of every access link.
 	ports         mesh.PeerConfig
 	isDrained     bool
@@ -75,6 +77,7 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	next.recordMoves(n.mesh.Now(), previous.policy, update)
 	hasNewTopology := n.topology.apply(update)
 	if hasNewTopology {
+		next.topologyVersion++
 		n.compileTopology(&next)
 	}
 	n.snapshot.Store(&next)

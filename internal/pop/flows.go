@@ -40,13 +40,7 @@ func newDestinationSite(site *policy.Site) destinationSite {
 }
 
 // flowTable holds the flows that one worker is the ingress or the egress of.
-type flowTable struct {
-	flowcache.Table[flowEntry]
-	// generation counts the changes of config and trackerGeneration.
-	generation        uint64
-	config            *snapshot
-	trackerGeneration uint64
-}
+type flowTable = flowcache.Table[flowEntry]
 
 // classifyFlow returns the decision on w.flow from the site source. entry is valid for policy.Forward.
 func (w *worker) classifyFlow(source wire.SiteID, label uint32) (decision policy.Decision, entry *flowEntry) {
@@ -58,11 +52,9 @@ func (w *worker) classifyFlow(source wire.SiteID, label uint32) (decision policy
 	return decision, entry
 }
 
+// getFlowGeneration is never 0. It increases with each change of a PoP's configuration or of a grade.
 func (w *worker) getFlowGeneration() uint64 {
-	if flows, current := &w.flows, w.node.tracker.Generation(); flows.config != w.config || flows.trackerGeneration != current {
-		flows.generation, flows.config, flows.trackerGeneration = flows.generation+1, w.config, current
-	}
-	return w.flows.generation
+	return 1 + w.config.topologyVersion + w.node.tracker.Generation()
 }
 
 // selectFlowEgress returns the result of selectEgress.
