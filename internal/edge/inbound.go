@@ -68,8 +68,8 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 }
 
 func (r *receiver) handlePacket(value []byte) drop.Reason {
-	record, ok := wire.ParseAccessPacket(value)
-	if !ok {
+	var record wire.AccessPacket
+	if !record.Decode(value) {
 		return drop.Malformed
 	}
 	if !r.acceptPacket(&record) {

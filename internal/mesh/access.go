@@ -17,7 +17,8 @@ func (w *Worker) CountHedgedPacket() { w.node.hedgeCount.Add(1) }
 // SendPacket queues a customer packet on one access link, in either direction. It takes two providers
 // if its class has two copies, or if it is expedited and the best provider is in doubt or the line is lossy.
 func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Packet) {
-	selection, record := peer.Selection(), wire.AccessPacket{Treatment: treatment, Packet: packet}
+	selection, record := peer.Selection(), wire.AccessPacket{Treatment: treatment}
+	record.Tag, record.Data = packet.Tag, packet.Data // A copy of the whole struct would stall the CPU.
 	extraCount, isExpedited := 0, treatment&wire.TreatmentExpedited != 0
 	if treatment&wire.TreatmentDuplicated != 0 || isExpedited && selection.IsInDoubt() {
 		extraCount = 1

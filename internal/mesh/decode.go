@@ -40,7 +40,7 @@ func (d *decoder) decodeMessage(node *Node, message *udpio.Message) {
 		d.datagrams = append(d.datagrams, decodedDatagram{})
 		current, previous := &d.datagrams[len(d.datagrams)-1], &d.datagrams[max(len(d.datagrams)-2, 0)]
 		var ok bool
-		if current.header, current.records, ok = wire.ParseHeader(message.Data[offset:end]); !ok {
+		if current.records, ok = current.header.Decode(message.Data[offset:end]); !ok {
 			continue
 		}
 		isNext := offset > 0 && previous.isAuthentic && current.header.Follows(&previous.header)

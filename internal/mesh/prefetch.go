@@ -17,7 +17,6 @@ const vectorSize = 32
 // Record is an authentic record that has not been handled yet.
 type Record struct {
 	Peer  *Peer
-	Type  wire.RecordType
 	Value []byte
 }
 
@@ -48,7 +47,7 @@ func (p *prefetcher) prefetchMessages(table *sessionTable, messages []udpio.Mess
 		prefetch.ForRead(messages[index].Data[:0])
 	}
 	for index := range messages {
-		headers[index], _, _ = wire.ParseHeader(messages[index].Data)
+		headers[index].Decode(messages[index].Data)
 		prefetch.Line(table.getBucket(headers[index].Session))
 	}
 	for index := range messages {
@@ -88,7 +87,7 @@ func (p *prefetcher) prefetchRecords(handler RecordPrefetcher, datagrams []decod
 		for datagram, rest := &datagrams[index], datagrams[index].records; datagram.isAuthentic && len(rest) > 0; {
 			recordType, value, next, _ := wire.ParseRecord(rest)
 			if rest = next; recordType == wire.RecordRouted || recordType == wire.RecordPacket {
-				p.records = append(p.records, Record{datagram.session.peer, recordType, value})
+				p.records = append(p.records, Record{datagram.session.peer, value})
 			}
 		}
 	}

@@ -111,11 +111,11 @@ func (w *Worker) receiveDatagram(run *receiveRun, datagram []byte, decoded *deco
 }
 
 func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram) drop.Reason {
-	header := decoded.header
+	header := &decoded.header
 	if !decoded.isAuthentic {
 		return drop.Forged
 	}
-	missingCount, err := decoded.session.AcceptDatagram(header)
+	missingCount, err := decoded.session.AcceptDatagram(*header)
 	if err != nil {
 		return drop.Replayed
 	}
@@ -129,10 +129,11 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 	}
 	reception := &run.reception
 	if reception.DatagramCount == 0 && !run.isRelayed() {
-		run.isShed = w.shouldShed(run.session, header)
+		run.isShed = w.shouldShed(run.session, *header)
 	}
-	header.AckRequest = max(header.AckRequest, reception.Header.AckRequest)
-	reception.Header = header
+	request := max(header.AckRequest, reception.Header.AckRequest)
+	reception.Header = *header
+	reception.Header.AckRequest = request
 	reception.DatagramCount++
 	reception.MissingCount += missingCount
 	reception.GapCount += min(max(missingCount, 0), 1)

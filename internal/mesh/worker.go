@@ -183,8 +183,8 @@ func (w *Worker) serveExpedited() {
 }
 
 func (w *Worker) decodeVector(messages []udpio.Message) {
-	// The records of a single message are few, or else mostly of one flow.
-	if w.recordPrefetcher == nil || len(messages) == 1 {
+	// If one peer has sent them all, the worker has little load, or little state.
+	if w.recordPrefetcher == nil || !slices.ContainsFunc(messages, func(m udpio.Message) bool { return m.Remote != messages[0].Remote }) {
 		w.decoder.decodeMessages(w.node, messages)
 		return
 	}

@@ -52,8 +52,8 @@ func (w *worker) countCopies(header wire.RouteHeader) int {
 }
 
 func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) drop.Reason {
-	packet, ok := wire.ParsePacket(plaintext[min(wire.DestinationSize, len(plaintext)):])
-	if !ok || !ippacket.Parse(packet.Data, &w.flow) {
+	var packet wire.Packet
+	if !packet.Decode(plaintext[min(wire.DestinationSize, len(plaintext)):]) || !ippacket.Parse(packet.Data, &w.flow) {
 		return drop.MalformedPacket
 	}
 	sourceID, siteID := wire.SiteID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))

@@ -86,7 +86,7 @@ func (w *worker) collectFlow(record *mesh.Record) {
 	state := &w.prefetched
 	if source, ok := record.Peer.Owner.(*attachedSite); ok {
 		prefetch.Value(source)
-		if packet, _ := wire.ParseAccessPacket(record.Value); ippacket.Parse(packet.Data, &w.flow) {
+		if packet := new(wire.AccessPacket); packet.Decode(record.Value) && ippacket.Parse(packet.Data, &w.flow) {
 			state.ingresses.addLabel(&w.flows, w.flow.Label(source.id))
 		}
 		return

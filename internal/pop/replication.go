@@ -31,13 +31,17 @@ var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.
 // A route in doubt has failed or has only stalled, and it takes most of a second to tell. Meanwhile an
 // expedited packet is hedged: it keeps its route, and a second copy takes a better one (journal/hedging.md).
 func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
+	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && only.Join(egress.site).IsWorking() {
+		return w.sendProbedCopy(egress, only, packet.copyNumber, packet)
+	}
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
 	hasSecond := packet.class.Copies > 1 && second.Target != nil
 	if hasSecond && packet.Tag.IsDivergent { // Another machine sends the other copy.
 		first, hasSecond = egress.extendRoute(chosen.Copies[packet.plannedCopy]), false
 	}
 	if packet.avoidedPoP != 0 {
-		return w.sendProbedCopy(w.selectHedge(&first, chosen, packet), 1, packet)
+		hedge := w.selectHedge(&first, chosen, packet)
+		return w.sendProbedCopy(hedge.egress, &hedge.Candidate, 1, packet)
 	}
 	if !first.IsWorking() {
 		hedge := first
@@ -55,10 +59,11 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		}
 	}
 	if !hasSecond {
-		return w.sendProbedCopy(first, packet.copyNumber, packet)
+		return w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
 	}
 	w.tagCopies(packet, egress, second.egress)
-	return max(w.sendProbedCopy(first, packet.copyNumber, packet), w.sendProbedCopy(second, 1, packet)) // drop.None is the greatest.
+	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
+	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
 }
 
 // tagCopies must run for each further copy of packet before any copy leaves.
@@ -69,8 +74,8 @@ func (w *worker) tagCopies(packet *classifiedPacket, first, further egressChoice
 }
 
 // sendProbedCopy adds the route's probe to the datagram if one is due.
-func (w *worker) sendProbedCopy(route copyRoute, copyNumber uint8, packet *classifiedPacket) drop.Reason {
-	reason := w.sendCopy(route.egress, route.Segments, copyNumber, packet)
+func (w *worker) sendProbedCopy(egress egressChoice, route *failover.Candidate, copyNumber uint8, packet *classifiedPacket) drop.Reason {
+	reason := w.sendCopy(egress, route.Segments, copyNumber, packet)
 	if reason == drop.None && route.Target != nil {
 		if probe, isDue := w.node.tracker.RecordUse(w.Now(), route.Target); isDue {
 			w.sendProbe(route.Segments, packet.class.Service, probe)

@@ -156,20 +156,21 @@ func ParseSequenceSpace(datagram []byte) (ProviderID, SequenceSpace) {
 
 // ParseHeader returns the header of a DatagramData and the bytes between it and the tag.
 func ParseHeader(datagram []byte) (header Header, body []byte, ok bool) {
+	body, ok = header.Decode(datagram)
+	return header, body, ok
+}
+
+// Decode is ParseHeader for the packet path, where copying a struct that was just written stalls the CPU.
+func (h *Header) Decode(datagram []byte) (body []byte, ok bool) {
 	if len(datagram) < HeaderSize+TagSize || ParseDatagramType(datagram) != DatagramData {
-		return Header{}, nil, false
+		return nil, false
 	}
-	provider, space := ParseSequenceSpace(datagram)
-	return Header{
-		IsDeferrable:   IsDeferrable(datagram),
-		AckRequest:     AckRequest(datagram[0] & 3),
-		Provider:       provider,
-		Space:          space,
-		Session:        binary.BigEndian.Uint32(datagram[SessionOffset:]),
-		UsesHomeWorker: datagram[CounterOffset]&HomeWorkerBit != 0,
-		Counter:        getUint48(datagram[CounterOffset:]) & MaxCounter,
-		SendTime:       Timestamp(binary.BigEndian.Uint32(datagram[12:])),
-	}, datagram[HeaderSize : len(datagram)-TagSize], true
+	h.IsDeferrable, h.AckRequest = IsDeferrable(datagram), AckRequest(datagram[0]&3)
+	h.Provider, h.Space = ParseSequenceSpace(datagram)
+	h.Session = binary.BigEndian.Uint32(datagram[SessionOffset:])
+	h.UsesHomeWorker, h.Counter = datagram[CounterOffset]&HomeWorkerBit != 0, getUint48(datagram[CounterOffset:])&MaxCounter
+	h.SendTime = Timestamp(binary.BigEndian.Uint32(datagram[12:]))
+	return datagram[HeaderSize : len(datagram)-TagSize], true
 }
 
 func putUint48(buffer []byte, value uint64) {

@@ -57,13 +57,20 @@ func (p *Packet) Encode(value []byte) {
 }
 
 // ParsePacket is the inverse of Encode. The result aliases value.
-func ParsePacket(value []byte) (_ Packet, ok bool) {
+func ParsePacket(value []byte) (packet Packet, ok bool) {
+	ok = packet.Decode(value)
+	return packet, ok
+}
+
+// Decode is ParsePacket for the packet path, where copying a struct that was just written stalls the CPU.
+func (p *Packet) Decode(value []byte) (ok bool) {
 	if len(value) <= SequenceTagSize || value[0] < sequenceTagMarker>>56 {
-		return Packet{Data: value}, len(value) > 0 && len(value) <= MaxPacketSize
+		p.Tag, p.Data = SequenceTag{}, value
+		return len(value) > 0 && len(value) <= MaxPacketSize
 	}
 	word := binary.BigEndian.Uint64(value)
-	tag := SequenceTag{word & MaxStreamID, binary.BigEndian.Uint32(value[8:]), word&divergentFlag != 0}
-	return Packet{tag, value[SequenceTagSize:]}, tag.IsSet() && len(value) <= MaxTaggedPacketSize
+	p.Tag, p.Data = SequenceTag{word & MaxStreamID, binary.BigEndian.Uint32(value[8:]), word&divergentFlag != 0}, value[SequenceTagSize:]
+	return p.Tag.IsSet() && len(value) <= MaxTaggedPacketSize
 }
 
 // Treatment says how a customer packet crosses the access link. An edge holds no policy: its PoP
@@ -104,10 +111,16 @@ func (p *AccessPacket) Encode(value []byte) {
 }
 
 // ParseAccessPacket decodes the value of a RecordPacket. The result aliases value.
-func ParseAccessPacket(value []byte) (AccessPacket, bool) {
+func ParseAccessPacket(value []byte) (packet AccessPacket, ok bool) {
+	ok = packet.Decode(value)
+	return packet, ok
+}
+
+// Decode is the inverse of Encode. Data then aliases value.
+func (p *AccessPacket) Decode(value []byte) (ok bool) {
 	if len(value) == 0 {
-		return AccessPacket{}, false
+		return false
 	}
-	packet, ok := ParsePacket(value[1:])
-	return AccessPacket{Treatment(value[0]), packet}, ok
+	p.Treatment = Treatment(value[0])
+	return p.Packet.Decode(value[1:])
 }
