@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	loadInterval = 32 * time.Millisecond
-	// A worker that receives busyMessageRate messages a second would spend about half of a core on
+	// A worker that receives busyMessageRate scattered messages a second would spend half of a core on
 	// wake-ups and single sends. It is then busy for at least minBusyTime: it polls every turnInterval
 	// instead of waiting for its sockets, holds packets, and hands them to the owners of their peers.
 	busyMessageRate = 25_000
@@ -25,12 +26,14 @@ const (
 type workerLoad struct {
 	intervalStart time.Duration
 	// These are totals of the current interval.
-	messageCount int
-	delay        time.Duration
-	idleTime     time.Duration
+	messageCount, scatteredCount int
+	delay                        time.Duration
+	idleTime                     time.Duration
 	// previousDelay is the mean of the last interval.
 	previousDelay time.Duration
 	busyUntil     time.Duration
+	// A message is scattered unless it comes from one of lastSenders.
+	lastSenders [2]netip.AddrPort
 	// offerCount is how many more sites the worker may offer to others in this interval.
 	offerCount int
 
@@ -43,20 +46,30 @@ type workerLoad struct {
 	_     cpu.CacheLinePad
 }
 
+// countMessages keeps the two directions of a fast TCP stream from making a worker busy. They form
+// batches without holding, which would only lengthen their round trip.
+func (m *workerLoad) countMessages(messages []udpio.Message) {
+	m.messageCount += len(messages)
+	for index := range messages {
+		m.delay += messages[index].Age
+		if sender := messages[index].Remote; sender != m.lastSenders[0] && sender != m.lastSenders[1] {
+			m.lastSenders[m.scatteredCount%len(m.lastSenders)] = sender
+			m.scatteredCount++
+		}
+	}
+}
+
 // recordMessages counts the messages of a batch, and starts the next interval when it is due.
 func (w *Worker) recordMessages(messages []udpio.Message) {
 	m := &w.load
-	for index := range messages {
-		m.delay += messages[index].Age
-	}
+	m.countMessages(messages)
 	elapsed := w.now - m.intervalStart
-	m.messageCount += len(messages)
 	// A surge ends the interval as soon as it has the messages of a whole one.
-	if isSurge := !m.isBusy.Load() && float64(m.messageCount) >= busyMessageRate*loadInterval.Seconds(); elapsed < loadInterval && !isSurge {
+	if isSurge := !m.isBusy.Load() && float64(m.scatteredCount) >= busyMessageRate*loadInterval.Seconds(); elapsed < loadInterval && !isSurge {
 		return
 	}
 	// Owners change with isBusy, so half of the rate keeps a worker busy.
-	rate, wasBusy := float64(m.messageCount)/elapsed.Seconds(), m.isBusy.Load()
+	rate, wasBusy := float64(m.scatteredCount)/elapsed.Seconds(), m.isBusy.Load()
 	if rate >= busyMessageRate || wasBusy && rate >= busyMessageRate/2 {
 		m.busyUntil = w.now + minBusyTime
 	}
@@ -73,7 +86,7 @@ func (w *Worker) recordMessages(messages []udpio.Message) {
 	slack := min(m.idleTime, loadInterval) - (delay - m.previousDelay) - delay/4
 	m.previousDelay = delay
 	m.slack.Store((m.slack.Load() + int64(slack)) / 2)
-	m.intervalStart, m.messageCount, m.delay, m.idleTime, m.offerCount = w.now, 0, 0, 0, offersPerInterval
+	m.intervalStart, m.messageCount, m.scatteredCount, m.delay, m.idleTime, m.offerCount = w.now, 0, 0, 0, 0, offersPerInterval
 }
 
 // maySleep is false for a worker that needs most of a core. The kernel sometimes wakes a thread on the CPU of

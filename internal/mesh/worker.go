@@ -179,7 +179,7 @@ func (w *Worker) serveExpedited() {
 		w.decodeVector(vector)
 		w.handleMessages(vector, &w.decoder, w.expeditedReadAt)
 	}
-	w.load.messageCount += len(messages)
+	w.load.countMessages(messages)
 }
 
 func (w *Worker) decodeVector(messages []udpio.Message) {

@@ -11,12 +11,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // leaseDuration exceeds the longest turn of a worker.
-const leaseDuration = 12 * time.Millisecond
+const leaseDuration = 8 * time.Millisecond
 
 // lease gives a CPU to one thread. threadID is 0 while it is free.
 type lease struct {
@@ -53,26 +54,41 @@ func (t *Table) PinThread(now time.Duration) {
 	if len(t.leases) == 0 {
 		return
 	}
-	threadID := unix.Gettid()
+	// The move can take a time slice. Under the mutex, it would let the leases of all others expire.
+	if cpu, isNew := t.takeLease(now, unix.Gettid()); isNew {
+		var cpus unix.CPUSet
+		cpus.Set(cpu)
+		_ = unix.SchedSetaffinity(0, &cpus)
+		t.isActive.Store(true)
+	}
+}
+
+// takeLease prefers the CPU that the thread runs on, and then the lease that has been expired longest.
+func (t *Table) takeLease(now time.Duration, threadID int) (cpu int, isNew bool) {
 	if !t.mutex.TryLock() {
-		return
+		return 0, false
 	}
 	defer t.mutex.Unlock()
 	if index := slices.IndexFunc(t.leases, func(l lease) bool { return l.threadID == threadID }); index >= 0 {
 		t.leases[index].renewedAt = now
-		return
+		return 0, false
 	}
-	index := slices.IndexFunc(t.leases, func(l lease) bool { return l.threadID == 0 || now-l.renewedAt > leaseDuration })
-	if index < 0 {
-		return
+	var currentCPU uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&currentCPU)), 0, 0)
+	var taken *lease
+	for index := range t.leases {
+		switch candidate := &t.leases[index]; {
+		case candidate.threadID != 0 && now-candidate.renewedAt <= leaseDuration:
+		case taken == nil || candidate.cpu == int(currentCPU) || taken.cpu != int(currentCPU) && candidate.renewedAt < taken.renewedAt:
+			taken = candidate
+		}
 	}
-	taken := &t.leases[index]
+	if taken == nil {
+		return 0, false
+	}
 	t.endLease(taken)
-	var cpus unix.CPUSet
-	cpus.Set(taken.cpu)
 	taken.threadID, taken.renewedAt = threadID, now
-	t.isActive.Store(true)
-	_ = unix.SchedSetaffinity(threadID, &cpus)
+	return taken.cpu, true
 }
 
 func (t *Table) endLease(ended *lease) {

@@ -33,7 +33,7 @@ func TestEachThreadGetsItsOwnCPUUntilItsLeaseEnds(t *testing.T) {
 	}
 	var assigned []unix.CPUSet
 	for index := range cpuCount {
-		startThread(0)
+		startThread(time.Duration(index))
 		cpus := getCPUs(index)
 		require.Equal(t, 1, cpus.Count())
 		require.NotContains(t, assigned, cpus)
