@@ -377,3 +377,41 @@ Seed 406 is not fixed or traced. In both runs, the same call had not returned to
 The second run had one more such window, of another call, at 1.156, 5 s after a provider had lost 4% for 330 ms.
 
 At `5dea32c` the black box and the lab agreed: 41 and 43 voice packets lost in the provider outage, 50 and 50 in the PoP's kill, 43 and 37 without a controller, and a utilization of 83.0 and 83.2%.
+
+## Members, uplinks and edges on 19 machines
+
+The topology is `redundancy.jq`: 3 replicas, a PoP of 4 members, 3 other PoPs and 37 sites, with 272 flows of 12,700 packets a second in total, and about 55 writes
+and 165 reads a second. A call's round trip is 58 ms. The hosts were VMs with 2 cores, or 6 for the single PoPs and the two hosts with many edges. The worst had 8 to 16% steal time in a run.
+"Dies" means that the host's link goes down and its processes are killed, so that no peer gets an ICMP error.
+
+### First pass
+
+At `5b82d09` calls met their targets, but **both runs failed**: classes other than calls lost packets without any fault, 1,880 of them in the windows that allow none, and one site's for 3.5 s
+without a pause. The cause was the [estimate of a line's rate](last-mile.md#a-line-without-a-declared-rate). One such loss began just as a new member joined, so I first searched the edge's choice of member.
+
+The check had two faults of its own. Three hosts were 90% busy in the first run, and were then replaced by larger ones. In the second, a script failed to recreate
+the network of both edges of a site, which was therefore down for 62 s.
+
+### Second pass
+
+These are from `a37baaf`, which has a first change of that estimate.
+
+| Fault | Times | Longest voice gap | Target | Trading packets lost |
+| --- | --- | --- | --- | --- |
+| A member dies | 4 | 135 to 149 ms | 250 ms | 0 |
+| A member's machine is destroyed | 1 | 149 ms | 250 ms | 0 |
+| A new machine joins; each member is drained and restarted; the edges restart in turn | 1; 4; 3 | No loss in any class | No loss | 0 |
+| One of two uplinks drops everything | 4 | 48 to 76 ms | 150 ms | 0 |
+| The active edge dies or loses power | 5 | 268 to 303 ms | 500 ms | As calls |
+| The primary site of a prefix dies | 2 | 803 ms | 1.5 s | As calls |
+| A deny rule, while the ingress and egress PoPs hear no controller | 1 | In force after 0.3 s | 2 s | |
+| A PoP or member returns | 10 | **Up to 189 ms** of delay | 50 ms | 1 |
+
+The return of a PoP is now traced. When its first packets arrive, its RSS grows by 20 to 30 MB within 150 ms, in about 15 page faults of 10 ms each, inside the workers.
+The receive buffers grow on demand, and were in huge pages.
+
+When all four members returned together, one site lost 4 packets 0.6 s after their start. An ingress asks one member whether it reaches a site, and then may choose another that has no session with that edge yet.
+Virtual time repeats that in 8 of 48 runs.
+
+The run with faults of machines, disks and networks lost none of 11,336 acknowledged writes, and no packet was misdelivered, changed or duplicated. **It failed** with 149 `slow_recovery` and 6
+`broken_stream`, none of them a call. For minutes the hosts delayed packets by 50 to 240 ms several times a second. The estimate then fell below the rate of a site's calls, and its other classes stopped for up to 15.7 s.

@@ -38,9 +38,22 @@ was slow for one window gave a low capacity, and the limit needed seconds to gro
 | As measured | 41% | 42% |
 | At least the rate of that last window | Not measured | 35% |
 | Raised by 10% a window, up to the mean rate before the queue | 5.5% | 8.4% |
-| That mean rate at once (chosen), with or without the steps | 0.03% | 1.7% |
+| That mean rate at once (`a37baaf`), with or without the steps | 0.03% | 1.7% |
 
-A line that has really become slower now builds a second queue before the limit follows it.
+That was not enough. Under several such delays a second, each queue measured the limit that the last had left, until it was below the rate of the site's calls. Its other traffic then
+stopped for up to 15.7 s. The second model adds delay that does not depend on the sender: a bottleneck alternates between two speeds, given as multiples of its load. Each cell is the share of 20 Mbit/s that is shed.
+
+| Capacity at a queue | 0.35 and 2 | 0.7 and 1.3 | 0.3 and 1.4 |
+| --- | --- | --- | --- |
+| As measured | 94% | 90% | 78% |
+| `a37baaf` | 90% | 89% | 76% |
+| The highest rate of 12 windows | 1.0% | 38% | 92% |
+| Also at least 95% of the last capacity, until the line delivers under 80% of the limit | 0.03% | 3.6% | 14% |
+| The same with 98% | 0.02% | 2.5% | 11% |
+| 98%, until the queue outlasts its timeout (chosen) | 0.02% | 1.9% | 3.3% |
+
+The two rows with 80% took the queue of a line that had become 30 to 55% slower for a longer route, and kept it full for good. So a timeout now assigns only half of the delay to other causes, and the rest
+starts a new measurement. The cost is that calls wait in the queue of a line that has really become slower until that timeout, a round trip and 240 ms, has passed once or more.
 
 A declared rate costs 7%: 3% is left for probes, and a paced 1,500-byte packet takes two datagrams of its own.
 

@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
@@ -12,8 +13,9 @@ const (
 	// windowDuration holds three acknowledgements of a call. Their minimum filters jitter.
 	windowDuration                = 60 * time.Millisecond
 	minWindowDuration, surgeDelay = 15 * time.Millisecond, 10 * time.Millisecond
-	// A mean rate covers about meanWindowCount windows.
-	meanWindowCount = 4
+	// A busy host or a shared bottleneck also builds queues, and each would measure the limit itself. So the capacity
+	// is at least the highest rate of recentWindowCount windows, and a queue lowers it only by capacityDecay.
+	recentWindowCount, capacityDecay = 12, 0.98
 	// Uniform jitter spans jitterFactor times its mean difference.
 	jitterFactor = 3
 	// A line is taken to be between these rates. A faster one's delay is more likely that of a busy host.
@@ -34,8 +36,8 @@ type Estimator struct {
 	// RateBps is the limit, or 0.
 	RateBps     float64
 	capacityBps float64
-	// unqueuedBps is the recent mean rate that the line has delivered since its last queue.
-	unqueuedBps float64
+	// recentBps holds the delivered rates of the last windows, the latest first.
+	recentBps [recentWindowCount]float64
 
 	windowStart link.Delivery
 	windowDelay time.Duration
@@ -73,18 +75,17 @@ func (e *Estimator) AddDelivery(now time.Duration, delivery link.Delivery, load 
 	}
 	e.foreignDelay = min(e.foreignDelay, delay)
 	deliveredBps := 8 * float64(delivery.ByteCount-start.ByteCount) / elapsed.Seconds()
+	copy(e.recentBps[1:], e.recentBps[:])
+	e.recentBps[0] = deliveredBps
 	mayBeFull := (load.IsElastic || load.IsLimited || delivery.LostCount > start.LostCount) && deliveredBps >= minRateBps && deliveredBps <= maxRateBps
-	if delay >= threshold && (mayBeFull || e.drainDeadline != 0) {
-		e.drainQueue(now, delivery, deliveredBps)
-		return
-	}
-	if e.drainDeadline != 0 {
-		// A short slowdown of the line or of a host also builds a queue, so the earlier rate is tried once more.
-		e.capacityBps, e.unqueuedBps, e.drainDeadline = max(e.capacityBps, e.unqueuedBps), 0, 0
-	}
-	e.unqueuedBps += (deliveredBps - e.unqueuedBps) / meanWindowCount
-	if e.RateBps != 0 {
-		e.RateBps = max(e.RateBps, cruisingShare*e.capacityBps)
+	switch {
+	case delay >= threshold && (mayBeFull || e.drainDeadline != 0):
+		e.drainQueue(now, delivery)
+	case e.RateBps != 0:
+		if e.drainDeadline != 0 {
+			e.capacityBps = max(e.capacityBps, deliveredBps)
+		}
+		e.drainDeadline, e.RateBps = 0, max(e.RateBps, cruisingShare*e.capacityBps)
 		if load.IsLimited {
 			e.RateBps *= 1 + min(max((e.RateBps/e.capacityBps-1.05)/4, minGrowth), maxGrowth)
 		}
@@ -94,18 +95,21 @@ func (e *Estimator) AddDelivery(now time.Duration, delivery link.Delivery, load 
 	}
 }
 
-func (e *Estimator) drainQueue(now time.Duration, delivery link.Delivery, deliveredBps float64) {
+func (e *Estimator) drainQueue(now time.Duration, delivery link.Delivery) {
 	delay := delivery.QueueDelay
-	if e.drainDeadline == 0 {
-		e.capacityBps, e.drainedDelay = deliveredBps, 0
-	}
 	switch {
-	case e.drainDeadline == 0 || delay < e.drainedDelay:
-		e.drainedDelay, e.drainDeadline = 0, now+delivery.RoundTrip+responseTimeout
-	case now > e.drainDeadline:
-		e.RateBps, e.foreignDelay, e.drainDeadline = 0, delay, 0
+	case e.RateBps == 0:
+		e.capacityBps = 0
+	case e.drainDeadline == 0:
+		e.capacityBps *= capacityDecay
+	case now > e.drainDeadline && delay >= e.drainedDelay:
+		// The line may instead have become slower, so the other half of the delay starts a new measurement.
+		e.RateBps, e.foreignDelay, e.drainDeadline = 0, (e.foreignDelay+delay)/2, 0
 		return
 	}
-	e.capacityBps, e.drainedDelay = max(e.capacityBps, deliveredBps), max(e.drainedDelay, delay-link.StandingQueueDelay)
+	if now > e.drainDeadline || delay < e.drainedDelay {
+		e.drainedDelay, e.drainDeadline = 0, now+delivery.RoundTrip+responseTimeout
+	}
+	e.capacityBps, e.drainedDelay = max(e.capacityBps, slices.Max(e.recentBps[:])), max(e.drainedDelay, delay-link.StandingQueueDelay)
 	e.RateBps = e.capacityBps * min(max(1-float64(delay-e.foreignDelay)/float64(drainDuration+delivery.RoundTrip), minDrainShare), cruisingShare)
 }

@@ -92,6 +92,9 @@ func TestEstimatorKeepsLineBusyAndQueueShort(t *testing.T) {
 		"jitter":       {10 * ms, 20 * ms, 0, 20e6},
 		"longer route": {10 * ms, 0, 30 * ms, 20e6},
 		"slower":       {10 * ms, 0, 0, 5e6},
+		"10% slower":   {10 * ms, 0, 0, 18e6},
+		"30% slower":   {10 * ms, 0, 0, 14e6},
+		"55% slower":   {10 * ms, 0, 0, 9e6},
 		"faster":       {10 * ms, 0, 0, 100e6},
 	} {
 		utilization, queueDelay := line.runEstimator()

@@ -11,23 +11,30 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// measureShedShare sends offeredBps for 10 minutes over a line with twice that capacity. Every 3 s, the line delivers
-// only slowShare of offeredBps for up to 200 ms. It returns the share of the traffic that overflows the sender's Queue.
-func measureShedShare(offeredBps, slowShare float64) float64 {
-	const step, ackInterval, period, duration = time.Millisecond, 20 * time.Millisecond, 3 * time.Second, 10 * time.Minute
-	const packetSize = 125
+// slowdowns describes a bottleneck that others share, so its delay does not depend on the sender. It works at
+// slowSpeed times its load for up to 200 ms, and then at fastSpeed for up to maxPause.
+type slowdowns struct {
+	slowSpeed, fastSpeed float64
+	maxPause             time.Duration
+}
+
+// measureShedShare sends offeredBps for 5 minutes, and returns the share that overflows the sender's Queue.
+func (s slowdowns) measureShedShare(offeredBps float64) float64 {
+	const step, ackInterval, duration, packetSize = time.Millisecond, 20 * time.Millisecond, 5 * time.Minute, 125
 	var estimator Estimator
 	var queue Queue
-	var delivery link.Delivery
+	var delivery, previousAck link.Delivery
 	var sendTimes []time.Duration
-	var slowFrom, slowUntil time.Duration
-	var credit, shedCount float64
+	var delay, changeTime time.Duration
+	var speed, shedCount float64
 	random, packetsPerStep := rand.New(rand.NewPCG(1, 2)), offeredBps*step.Seconds()/8/packetSize
 	for now := time.Hour; now < time.Hour+duration; now += step {
-		if now%period == 0 {
-			slowFrom = now + time.Second + time.Duration(random.IntN(100))*step
-			slowUntil = slowFrom + time.Duration(random.IntN(200))*step
+		if now >= changeTime && speed == s.fastSpeed {
+			speed, changeTime = s.slowSpeed, now+time.Duration(random.IntN(200))*step
+		} else if now >= changeTime {
+			speed, changeTime = s.fastSpeed, now+time.Duration(random.Int64N(int64(s.maxPause)))
 		}
+		delay = max(delay+time.Duration((1-speed)*float64(step)), 0)
 		for range int(packetsPerStep) {
 			if queue.PushEntry(now, packetSize) == nil {
 				shedCount++
@@ -37,30 +44,34 @@ func measureShedShare(offeredBps, slowShare float64) float64 {
 			queue.ChargeBytes(now, packetSize)
 			sendTimes = append(sendTimes, now)
 		}
-		share := 2.0
-		if now >= slowFrom && now < slowUntil {
-			share = slowShare
-		}
-		for credit = min(credit, 1) + share*packetsPerStep; credit >= 1 && len(sendTimes) > 0; credit-- {
+		for ; len(sendTimes) > 0 && sendTimes[0] <= now-delay; sendTimes = sendTimes[1:] {
 			delivery = link.Delivery{ByteCount: delivery.ByteCount + packetSize, ReceiveTime: wire.NewTimestamp(now), QueueDelay: now - sendTimes[0], RoundTrip: ackInterval}
-			sendTimes = sendTimes[1:]
 		}
-		if now%ackInterval == 0 && wire.NewTimestamp(now).Sub(delivery.ReceiveTime) < ackInterval {
-			estimator.AddDelivery(now, delivery, Load{IsLimited: !queue.IsEmpty(), IsElastic: true})
+		if now%ackInterval == 0 && delivery != previousAck {
+			estimator.AddDelivery(now, previousAck, Load{IsLimited: !queue.IsEmpty(), IsElastic: true})
 			if queue.RemoveLimit(); estimator.RateBps != 0 {
 				queue.SetRate(estimator.RateBps)
 			}
+			previousAck = delivery
 		}
 	}
 	return shedCount / packetsPerStep / float64(duration/step)
 }
 
-func TestShortSlowdownLeavesNoLimitBelowEarlierRate(t *testing.T) {
-	for _, offeredBps := range []float64{3e6, 20e6} {
-		for _, slowShare := range []float64{0, 0.35, 0.7} {
-			shedShare := measureShedShare(offeredBps, slowShare)
-			t.Logf("%.0f Mbit/s, slowed to %.2f: %.2f%% shed", offeredBps/1e6, slowShare, 100*shedShare)
-			assert.Less(t, shedShare, (1-slowShare)/30, "the limit must cost less than the slowdowns, which last 1/30 of the time")
+func TestDelayFromOtherCausesShedsLittleTraffic(t *testing.T) {
+	const ms = time.Millisecond
+	for model, maxShedShare := range map[slowdowns]float64{
+		{0.35, 2, 6000 * ms}: 0.001,
+		{0.7, 2, 6000 * ms}:  0.001,
+		{0, 10, 500 * ms}:    0.001,
+		{0.35, 2, 500 * ms}:  0.001,
+		{0.7, 1.3, 500 * ms}: 0.05,
+		{0.3, 1.4, 500 * ms}: 0.05, // fully loaded on average
+	} {
+		for _, offeredBps := range []float64{3e6, 20e6} {
+			shedShare := model.measureShedShare(offeredBps)
+			t.Logf("%v at %.0f Mbit/s: %.2f%% shed", model, offeredBps/1e6, 100*shedShare)
+			assert.Less(t, shedShare, maxShedShare)
 		}
 	}
 }
