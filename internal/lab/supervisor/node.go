@@ -85,8 +85,9 @@ func (l *Lab) weightPoPs() {
 		siteCounts[site.SecondaryPoP]++
 	}
 	for _, n := range l.members {
-		// Every member has a session with every site of its PoP.
-		levelCount := int(math.Log(siteCounts[n.index]/slices.Min(siteCounts)) / math.Log(weightPerNiceLevel))
+		// Members divide their PoP's weight, or their joint restart would starve the small PoPs.
+		weight := max(siteCounts[n.index]/float64(l.network.PoPs[n.index].MemberCount)/slices.Min(siteCounts), 1)
+		levelCount := int(math.Log(weight) / math.Log(weightPerNiceLevel))
 		n.options.NiceIncrement = max(measuredNiceIncrement-levelCount, minLargeNiceIncrement)
 		// On one thread, a busy worker falls behind during a garbage collection or a large epoch.
 		if n.options.NiceIncrement < (measuredNiceIncrement+minLargeNiceIncrement)/2 {
