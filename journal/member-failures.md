@@ -53,3 +53,11 @@ A profile with 30 PoPs and 2,200 sites showed about 5 CPU-seconds in the first t
 agreement would therefore save little. A limit on the responder's rate would delay sites with calls as much as idle ones. Instead, an edge without calls leaves a dead standby to its
 scheduled probes, as long as the active PoP is healthy. That spreads most handshakes over 5 s, which the 7 s of standby already allow for.
 In one run each of the smaller lab, the busiest second went from 3.8 cores over the second before the return to 2.8.
+
+With that and [a faster emulator](congestion-collapse.md), two uplinks passed, but four members still stopped 24 sparse flows between small PoPs for up to 3.9 s. Two more changes went in together:
+
+- A member with an empty disk answered probes with resets before it had a configuration. Each edge then sent an initiation on four providers, each of which cost
+  two key agreements and was refused. It now sends no reset, and refuses without computing.
+- The lab gave each member the priority and the threads of its whole PoP. They now divide them.
+
+The busiest second of the return then left 4.6 cores idle, against 9 at rest.

@@ -158,6 +158,10 @@ func (h *handshaker) readResponse(peer *Peer, index uint32, response []byte) dro
 	return drop.None
 }
 
+func (n *Node) isUnconfigured() bool {
+	return n.options.IsUnconfigured != nil && n.options.IsUnconfigured()
+}
+
 // enqueueInitiation runs on a worker. source is the zero Address for a relayed initiation.
 func (h *handshaker) enqueueInitiation(datagram []byte, source Address) drop.Reason {
 	switch {
@@ -170,6 +174,9 @@ func (h *handshaker) enqueueInitiation(datagram []byte, source Address) drop.Rea
 		h.node.countReply()
 		h.sendMessage(session.NewEchoReply(datagram), source)
 		return drop.None
+	case h.node.isUnconfigured():
+		h.refuseInitiation(datagram, source, wire.RefusedUnknownKey)
+		return drop.UnknownPeer
 	}
 	queuedCount := &h.queuedBySource[maphash.Comparable(h.sourceSeed, source.Remote.Addr())%responderQueueSize]
 	if queuedCount.Add(1) <= maxQueuedPerSource {

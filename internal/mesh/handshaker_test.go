@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
@@ -33,4 +34,17 @@ func TestHandshakeBacklogDoesNotBlockForwarding(t *testing.T) {
 	receiver.worker.ProcessBatch(append(batch, sender.sent...))
 	require.Equal(t, [][]byte{[]byte("packet")}, receiver.values)
 	require.Len(t, node.handshaker.initiations, responderQueueSize)
+}
+
+func TestUnconfiguredNodeRefusesAnInitiationWithoutReadingIt(t *testing.T) {
+	_, receiver := connectRecordingNodes(t, "192.0.2.1:7000")
+	node := receiver.worker.node
+	node.options.AdmitPeer = func(session.PublicKey, wire.Uplink) *Peer { return nil }
+	node.options.IsUnconfigured = func() bool { return true }
+	node.handshaker = newHandshaker(node)
+	_, initiation, err := session.Initiate(node.options.PrivateKey, node.publicKey, session.Hello{})
+	require.NoError(t, err)
+
+	require.Equal(t, drop.UnknownPeer, node.handshaker.enqueueInitiation(initiation, Address{}))
+	require.Empty(t, node.handshaker.initiations)
 }

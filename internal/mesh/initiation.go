@@ -98,7 +98,7 @@ func (w *Worker) handleReset(remoteIndex uint32) drop.Reason {
 
 // sendReset answers only checks, so its rate is that of probes and not of customer traffic.
 func (w *Worker) sendReset(header wire.Header, source Address) {
-	if header.AckRequest == wire.AckImmediate && source.Remote.IsValid() && w.backbone != nil {
+	if header.AckRequest == wire.AckImmediate && source.Remote.IsValid() && w.backbone != nil && !w.node.isUnconfigured() {
 		w.node.countReply()
 		reset := wire.NewReset(header.Session)
 		w.messages = append(w.messages, source.buildMessage(reset, len(reset)))

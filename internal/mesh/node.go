@@ -41,6 +41,8 @@ type Options struct {
 	// AdmitPeer is called when a key and uplink without a peer have sent an authentic initiation. It
 	// returns a configured peer, or nil. A node without AdmitPeer answers no initiation.
 	AdmitPeer func(session.PublicKey, wire.Uplink) *Peer
+	// IsUnconfigured, if set, reports whether the node knows no peer yet. It then invites and computes no handshake.
+	IsUnconfigured func() bool
 	// HandleForeignDatagram, if set, takes the datagrams of other protocols. It runs on a worker.
 	HandleForeignDatagram func(datagram []byte, source Address) drop.Reason
 	// FindPayloadKeys, if set, returns the session that opens a payload for this node, or nil. It lets

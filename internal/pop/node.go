@@ -117,6 +117,7 @@ func New(options Options) (*Node, error) {
 	node.mesh = mesh.NewNode(mesh.Options{
 		PrivateKey: options.PrivateKey, Conns: conns, Environment: options.Environment, AdmitPeer: node.admitUplink,
 		FindPayloadKeys: node.findPayloadKeys, Logger: options.Logger,
+		IsUnconfigured: func() bool { return len(node.snapshot.Load().pops) == 0 },
 		HandleForeignDatagram: func(datagram []byte, source mesh.Address) drop.Reason {
 			return node.routers.HandleDatagram(datagram, source)
 		},
