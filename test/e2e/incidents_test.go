@@ -54,6 +54,7 @@ func TestCausesOfABadCallOutlastTheLeader(t *testing.T) {
 	prometheusURL := startPrometheus(t, s.listMetricsAddresses())
 	caller, callee := s.findCallSite("iad"), s.findCallSite("sin")
 	s.waitForOutput(`^State: +healthy`, "status")
+	s.waitForOutput(callee.Name+` +tenant-1 +up +sin +sin,[a-z]+ +up`, "site", "status")
 	assertUsageAndGrafanaQueries(t, prometheusURL)
 
 	var routes vasterlinev1.GetRoutesResponse

@@ -71,6 +71,31 @@ func TestStatusPathsAndEventsFollowFailures(t *testing.T) {
 	})
 }
 
+func TestFullestPathIsFoundOnAnyProvider(t *testing.T) {
+	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
+		model.EditReport = func(report *controlv1.Report) bool {
+			if report.Pop == 1 {
+				report.PathLoads = []*controlv1.PathLoad{{Peer: 2, SentBps: 4e6}, {Peer: 3, Provider: 2, SentBps: 3e6, MeasuredCapacityBps: 5e6}}
+			}
+			return true
+		}
+		model.Run(3 * time.Second)
+		path := callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{}).FullestPath
+		assert.Equal(t, []string{"p0", "p2", "c"}, []string{path.From, path.To, path.Provider})
+	})
+}
+
+func TestWarningWhenAPoPCannotLoseItsLargestMember(t *testing.T) {
+	members := []*vasterlinev1.MemberStatus{
+		{State: vasterlinev1.MemberStatus_ACTIVE, MaxPacketsPerSecond: 300, CustomerPacketsPerSecond: 100},
+		{Index: 1, State: vasterlinev1.MemberStatus_ACTIVE, MaxPacketsPerSecond: 900, CustomerPacketsPerSecond: 200},
+		{Index: 2, State: vasterlinev1.MemberStatus_DOWN, MaxPacketsPerSecond: 900},
+	}
+	assert.Empty(t, describeMissingCapacity(members))
+	members[0].CustomerPacketsPerSecond++
+	assert.Equal(t, "it forwards 301 packets/s, and could forward only 300 without member 1", describeMissingCapacity(members))
+}
+
 func TestOnlyAStalledPoPIsOutdatedUnderContinuousWrites(t *testing.T) {
 	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
 		model.EditReport = func(report *controlv1.Report) bool {
