@@ -65,3 +65,11 @@ Refreshing only the panel whose keys changed made that 0.070. The search now run
 
 Queries first seemed to take 0.9 s whatever their size. That was a distant follower's read barrier and proxy hop: at the leader they take 0.25 s.
 All 9,000 statuses took 1.2–2.1 s through that follower, so `site status` lists the worst 100 by default.
+
+The follower now runs the barrier beside the forwarded request, which took small queries from 0.9 to 0.57 s, and reuses the history's connection. The table omits the
+measurements, which are incompressible and outlast QUIC's slow start. With both changes, all 9,000 statuses take 0.60–0.75 s.
+Decoding JSON with the JSON decoder instead of the YAML one cut the user time of `-o yaml` from 1.6–2.0 s to 0.9–1.0 s in three alternating pairs.
+
+## Grafana
+
+No Grafana server was available. The dashboard passes the strict decoder and validation of Grafana's Foundation SDK 0.0.22, after one fix: it lacked `annotations`.
