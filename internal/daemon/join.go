@@ -45,7 +45,7 @@ func prepareNode(configPath string, config *nodeconfig.Common) error {
 
 // createWritableDirectory applies mode only to path itself, because a service user must traverse its parents.
 func createWritableDirectory(path string, mode os.FileMode) error {
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o755), os.MkdirAll(path, mode)); err != nil {
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(path)), 0o755), os.MkdirAll(path, mode)); err != nil {
 		return err
 	}
 	if err := unix.Access(path, unix.R_OK|unix.W_OK); err != nil {
