@@ -30,7 +30,6 @@ type socketBatch struct {
 func (w *Worker) run() error {
 	source := &socketSource{worker: w}
 	source.buffers, _ = w.conn.(udpio.BufferSelector)
-	w.pacer, _ = w.conn.(udpio.Pacer)
 	return w.RunSource(source)
 }
 

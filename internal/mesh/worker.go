@@ -112,6 +112,7 @@ func (n *Node) AddWorker(handler Handler) *Worker {
 		worker.timers = n.timerQueues[index]
 	}
 	worker.sequencer = redundancy.NewSequencer(rand.Uint64()) // A seeded Environment may repeat after a restart.
+	worker.pacer, _ = worker.conn.(udpio.Pacer)
 	worker.backbone, _ = handler.(BackboneHandler)
 	worker.recordPrefetcher, _ = handler.(RecordPrefetcher)
 	worker.batches.slots = []peerSlot{{owner: uint8(index)}}
