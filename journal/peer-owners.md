@@ -6,7 +6,7 @@ Every worker kept its own GSO batch for each of 1,119 peers, so a send carried u
 other work on a packet. A throwaway forwarder with the benchmark's workload and real cryptography, but without probes, policy,
 measurement or rekeying, was 3.5 times as fast as version 0.1.0. The targets were 2.5 times on 8 cores and 3 times on 16.
 
-**Both are missed: the rate is 1.3 times that of 0.1.0.** [performance.md](../docs/performance.md#forwarding) has the figures.
+**Both are missed: the rate is 1.3 times that of 0.1.0.** [sustained-rate.md](sustained-rate.md) continues this entry.
 
 All runs are `bench/forwarding --burst 1` on 32-vCPU AMD EPYC virtual machines, with 8 cores unless stated. Each series had another
 host, and 0.1.0 alone sustained between 675,000 and 1,104,000 packets a second on them. Unless stated, a figure is one run.
