@@ -55,17 +55,22 @@ print_sample() {
 	}' <<<"$metrics"
 }
 
-# Compares each resource's peak in the last third of the run with its peak in the second third.
+# Compares each resource's peak in the last third of the run with its peak in the second third. A peak
+# needs two consecutive samples, because a replica that resumes starts all waiting requests at once.
 check_samples() {
 	awk -v duration_s=$duration_s '
 		NR == 1 { split($0, names); next }
 		{
 			third = $1 < duration_s ? int(3 * $1 / duration_s) : 2
 			nodes[$2]
-			for (column = 3; column <= 7; column++) if ($column > peak[$2, column, third]) peak[$2, column, third] = $column
+			for (column = 3; column <= 7; column++) {
+				held = $column < previous[$2, column] + 0 ? $column : previous[$2, column] + 0
+				if (held > peak[$2, column, third]) peak[$2, column, third] = held
+				previous[$2, column] = $column
+			}
 		}
 		END {
-			slack[3] = 8192; slack[4] = 50; slack[5] = 10; slack[6] = 1024
+			slack[3] = 8192; slack[4] = 10; slack[5] = 10; slack[6] = 1024
 			for (node in nodes) for (column = 3; column <= 7; column++) {
 				earlier = peak[node, column, 1]; later = peak[node, column, 2]
 				is_failed = column < 7 ? later > 1.25 * earlier + slack[column] : node ~ /^pop/ && !later
