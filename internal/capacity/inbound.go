@@ -293,7 +293,7 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 		}
 		received.restoreBackup(now, output)
 	}
-	if port.isBusy(now) || port.getTestLevel(now) > 0 {
+	if port.isBusy(now) || port.isDivided(now) || port.getTestLevel(now) > 0 {
 		n.divideInboundPort(now, provider, output)
 	}
 }

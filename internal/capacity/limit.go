@@ -37,7 +37,20 @@ func (r *resource) getLimit(now time.Duration) float64 {
 		slack += unsettledSharesSlack * r.getForeignWeight()
 	}
 	limitBps = min(limitBps, deliveredBps*(policerUtilization-slack-r.getSlack()/3)-policerMarginBps)
-	return max(limitBps-max(r.padding.getMean(), nextPaddingBps), min(capacityBps, deliveredBps)/2)
+	limitBps -= max(r.padding.getMean(), nextPaddingBps)
+	if r.riseLimits[0] > 0 {
+		limitBps = min(limitBps, capacityBps*r.riseLimits[0])
+	}
+	return max(limitBps, min(capacityBps, deliveredBps)/2)
+}
+
+// updateRiseLimit makes the limit of a shared link rise slowly after doubt. After a step, the parts overshoot it.
+func (r *resource) updateRiseLimit(now time.Duration) {
+	const maxRise = 0.02
+	r.riseLimits[0], r.riseLimits[1] = r.riseLimits[1], 0
+	if r.hasForeignLoad() && now < r.limitedUntil {
+		r.riseLimits[1] = r.getLimit(now)/max(r.getCapacity(), 1) + maxRise
+	}
 }
 
 // getDoubtLimit includes padding.

@@ -39,6 +39,8 @@ type resource struct {
 	limitedUntil time.Duration
 	// isTestLimited is set if other links may be what keeps a test from delivering more.
 	isTestLimited bool
+	// riseLimits holds the highest limits of this update and the next, as fractions of the capacity, or 0 for none.
+	riseLimits [2]float64
 	// Until backoffUntil, each part, and each sender to an inbound port, is held to its share.
 	backoffUntil time.Duration
 }
@@ -68,7 +70,9 @@ func (r *resource) addRates(now time.Duration, loadBps, paddingBps float64) {
 // updateBackoff starts a backoff when the limit is exceeded, and extends it while isBinding is set.
 func (r *resource) updateBackoff(now time.Duration, isBinding bool) {
 	const backoffDuration = 2 * time.Second
-	if r.isDivided(now) || r.load.getSustained() > r.getLimit(now) || now < r.backoffUntil && isBinding {
+	const sharedAdvance = 0.05 // The loads of the other parts are late.
+	r.updateRiseLimit(now)
+	if r.isDivided(now) || r.load.getSustained() > r.getLimit(now)*(1-sharedAdvance*r.getForeignWeight()) || now < r.backoffUntil && isBinding {
 		r.backoffUntil = now + backoffDuration
 	}
 }
@@ -85,7 +89,8 @@ func (r *resource) recordQueue(queue measurement, isUrgent bool) {
 		queue.rateBps *= 1 + sharedQueueBias*r.getForeignWeight()
 	}
 	if boundBps := r.getRecentBound(queue.measuredAt); r.hasForeignLoad() { // Its bounds are more precise than its queues.
-		if queue.rateBps > r.getCapacity()*policerUtilization && queue.rateBps < boundBps {
+		isUnsupported := queue.rateBps < boundBps || !r.estimate.isReduced() && !r.isInDoubt(queue.measuredAt+testPeriod)
+		if queue.rateBps > r.getCapacity()*policerUtilization && isUnsupported {
 			return
 		}
 		queue.rateBps = min(queue.rateBps, max(r.getCapacity(), boundBps*maxJitterFactor))
