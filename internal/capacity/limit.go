@@ -34,7 +34,7 @@ func (r *resource) getLimit(now time.Duration) float64 {
 	nextPaddingBps := (r.getTotalPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
 	deliveredBps := r.suspectedCut.getMaxCapacity(now)
 	if !r.isTestLimited {
-		slack += unsettledSharesSlack * r.getForeignWeight()
+		slack += suspicionSlack
 	}
 	limitBps = min(limitBps, deliveredBps*(policerUtilization-slack-r.getSlack()/3)-policerMarginBps)
 	limitBps -= max(r.padding.getMean(), nextPaddingBps)
@@ -59,5 +59,10 @@ func (r *resource) getDoubtLimit(now time.Duration) float64 {
 	if r.hasForeignLoad() && now < r.limitedUntil { // A link that was not quite full hides a deeper cut.
 		minBps = min(minBps, r.getRecentBound(now)*maxJitterFactor*route.TargetUtilization)
 	}
-	return max(r.getRecentBound(now)*(r.getMaxUtilization()-conclusiveMargin)-policerMarginBps, minBps)
+	limitBps := max(r.getRecentBound(now)*(r.getMaxUtilization()-conclusiveMargin)-policerMarginBps, minBps)
+	// Under jitter, a bound can be too high, and a second queue can take many tests.
+	if queue := r.estimate.candidate; !r.hasForeignLoad() && now < r.limitedUntil && now-queue.measuredAt < maxConfirmationAge {
+		limitBps = min(limitBps, max(queue.rateBps*route.TargetUtilization, minBps*fullUtilization))
+	}
+	return limitBps
 }

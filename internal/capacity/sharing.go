@@ -21,8 +21,6 @@ const (
 	idleBps = 50e3
 	// sharedSlack is the fraction of the capacity that bulk leaves for the errors of the parts' shares.
 	sharedSlack = 0.01
-	// unsettledSharesSlack is added after an overflow. While loads change fast, the shares can sum to over 1.
-	unsettledSharesSlack = 0.03
 	// sharedTestBoost makes up for the errors of the parts' padding, so that a test keeps a full link busy.
 	sharedTestBoost = 0.045
 	// sharedResultDelay is how much longer the result of a test takes on a shared link.

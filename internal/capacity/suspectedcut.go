@@ -8,6 +8,9 @@ import (
 // suspicionDuration is enough tests for a link that is really cut to get an estimate.
 const suspicionDuration = 12 * testPeriod
 
+// suspicionSlack is the fraction of the delivered rate that bulk leaves for the errors of bounds and shares.
+const suspicionSlack = 0.03
+
 // suspectedCut follows an overflow on every link that may have caused it, because an overflow can be
 // attributed to the wrong link, and its rate can be far off. Such a link is held to what it has delivered since.
 type suspectedCut struct {
