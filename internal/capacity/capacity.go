@@ -236,8 +236,12 @@ func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderI
 // AdmitsPacket is AdmitsBulk for a packet of a flow. Each flow gets priority for a few packets a
 // second, so that a slow flow has no outage while most bulk is dropped.
 func (n *Node) AdmitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
-	const maxExemptExcess = 2.5
+	const maxExemptExcess, maxBulkExcess = 2.5, 3.1
 	excess := n.getExcess(now, peer, provider, isPlanned)
+	if sent := &peer.paths[provider].outbound; excess > maxBulkExcess { // Other classes alone exceed a limit.
+		isOnlyGrant := max(sent.policer.getExcess(now), n.ports[provider].outbound.policer.getExcess(now)) <= maxExemptExcess && !sent.isThrottled(now)
+		return isOnlyGrant && sent.minBulk.GetBacklog(now) == 0 && n.takeExemption(now, flowLabel) && sent.minBulk.AddBytes(now, wire.UnderlayMTU, 0)
+	}
 	return excess <= 0 || excess <= rand.Float64() || excess <= maxExemptExcess && n.takeExemption(now, flowLabel)
 }
 

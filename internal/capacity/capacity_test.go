@@ -27,6 +27,24 @@ func TestPolicerSpreadsDropsOverPeriodicFlows(t *testing.T) {
 	assert.Greater(t, slices.Min(admittedCounts), roundCount/2)
 }
 
+func TestBulkFlowSurvivesCallsThatFillTheRateGrant(t *testing.T) {
+	var node Node
+	peer := NewPeer(nil, 1)
+	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 100e6 })
+	admittedCount := 0
+	for elapsed := time.Duration(0); elapsed < 11*time.Second; elapsed += time.Millisecond {
+		now := time.Hour + elapsed
+		if elapsed%updateInterval == 0 {
+			peer.paths[0].outbound.setGrant(now, &wire.LoadFeedback{Kind: wire.FeedbackBackoff, PathKbps: 3500})
+		}
+		node.RecordSend(now, peer, 0, 500) // 4 Mbit/s of calls.
+		if elapsed > time.Second && node.AdmitsPacket(now, peer, 0, true, 1) {
+			admittedCount++
+		}
+	}
+	assert.InDelta(t, 22, admittedCount, 12, "a packet every 0.3 to 0.9 s")
+}
+
 func TestPolicerPassesTheBacklogOfALateHost(t *testing.T) {
 	const capacityBps, stallDuration = 10e6, 50 * time.Millisecond
 	var node Node

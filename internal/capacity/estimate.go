@@ -49,6 +49,8 @@ type estimate struct {
 
 func (e *estimate) isReduced() bool { return e.measuredBps > 0 }
 
+func (e *estimate) isDeepCut() bool { return e.getCapacity() < e.declaredBps/3 }
+
 func (e *estimate) getCapacity() float64 {
 	if e.isReduced() {
 		return min(e.measuredBps, e.declaredBps)

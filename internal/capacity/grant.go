@@ -52,7 +52,7 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare, linkCou
 		kind = wire.FeedbackBackoff
 	}
 	spareBps, loadedBps, limitedCount := p.getOwnLimit(now)-p.ownLoad.getRate(), 1.0, 0
-	if p.isDivided(now) { // All links of all members may carry a full-size probe in the same second.
+	if p.estimate.isDeepCut() && p.hasForeignLoad() { // All links of all members may carry a full-size probe in the same second.
 		spareBps -= min(float64(8*wire.UnderlayMTU*linkCount), p.getOwnLimit(now)*maxProbeFraction)
 	}
 	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }

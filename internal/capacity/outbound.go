@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -23,6 +24,8 @@ type outboundPath struct {
 	grant          policer
 	grantEnd       atomic.Int64
 	mustBackOff    atomic.Bool
+	// minBulk passes a few packets while other classes fill the whole grant.
+	minBulk qos.Bucket
 	// throttle limits bulk on a shared link from an overflow until throttleEnd.
 	throttle    policer
 	throttleEnd atomic.Int64
@@ -118,6 +121,7 @@ func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) 
 	}
 	p.grantBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
 	p.grant.SetRate(p.grantBps)
+	p.minBulk.SetRate(p.grantBps * tolerance)
 	p.grant.trimBacklog(now)
 	p.grantEnd.Store(int64(now + grantLifetime))
 }

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/route"
@@ -59,7 +60,7 @@ func (r *resource) addRates(now time.Duration, loadBps, paddingBps float64) {
 	if !r.hasForeignLoad() { // One part may not see an overflow.
 		r.suspectedCut.recordLoad(now, r.load.getMean())
 	}
-	if r.isInDoubt(now) && r.isNearlyFull(r.load.getMean()) {
+	if (r.isInDoubt(now) || r.hasFailedTest(now)) && r.isNearlyFull(r.load.getMean()) {
 		r.limitedUntil = now + suspicionDuration
 	}
 	if r.load.getRate() < minCapacityBps && !r.estimate.isReduced() && now >= r.limitedUntil {
@@ -157,6 +158,17 @@ func (r *resource) getRecentBound(now time.Duration) (rateBps float64) {
 		}
 	}
 	return rateBps
+}
+
+// hasFailedTest reports whether the test after the last conclusive one delivered far too little. Loss may then
+// drive the load away before the link is in doubt. On a shared link, that result may still be incomplete.
+func (r *resource) hasFailedTest(now time.Duration) bool {
+	if r.hasForeignLoad() || now+testPeriod-r.conclusiveAt <= doubtTimeout {
+		return false
+	}
+	return !slices.ContainsFunc(r.bounds[:], func(bound measurement) bool {
+		return bound.measuredAt > r.conclusiveAt && bound.rateBps > r.getCapacity()*fullUtilization
+	})
 }
 
 func (r *resource) isInDoubt(now time.Duration) bool {

@@ -243,7 +243,7 @@ func (p *part) hasForeignLoad() bool { return p.foreignShare > tolerance }
 // members can overload what a deep cut has left, and the controller does not know of doubt.
 func (r *resource) isDivided(now time.Duration) bool {
 	isOverplanned := r.getLimit(now) < r.getPlannedLoad()*(1-tolerance)
-	return (r.estimate.getCapacity() < r.estimate.declaredBps/3 || isOverplanned) && r.hasForeignLoad() && (r.isBusy(now) || r.suspectedCut.isActive(now))
+	return (r.estimate.isDeepCut() || isOverplanned) && r.hasForeignLoad() && (r.isBusy(now) || r.suspectedCut.isActive(now))
 }
 
 // getOwnLimit returns this part's share of getLimit, with at least minSpareShare of the spare capacity so that a
