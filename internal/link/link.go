@@ -142,9 +142,9 @@ func (l *Link) ForgetPeerFailures(now time.Duration) {
 	l.peerHealth.LimitHoldDown(now + health.HoldDown)
 }
 
-// ProbeUnlessConfirmed probes the path on provider, unless the peer has acknowledged a datagram sent after since. Poll must follow.
+// ProbeUnlessConfirmed probes the path on provider, unless the peer has acknowledged a datagram sent on it after since. Poll must follow.
 func (l *Link) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderID) {
-	if probed := l.findPath(provider); probed != nil && probed.isAlive() && l.confirmedAt < since {
+	if probed := l.findPath(provider); probed != nil && probed.isAlive() && probed.confirmedAt < since {
 		probed.liveness.needsProbe = true
 	}
 }

@@ -69,9 +69,16 @@ func (l *Link) informSiblings(now time.Duration, source *path) {
 // buildLossContext needs a gap on an access path, because nothing would test one that a prior had made lossy.
 func (l *Link) buildLossContext(now time.Duration, p *path, correlator *lossCorrelator) lossContext {
 	return lossContext{
-		port: l.getCorrelators(p), correlator: correlator, needsOwnGap: !l.profile.Backbone,
+		port: l.getCorrelators(p), correlator: correlator, needsOwnGap: !l.profile.Backbone, cleanLogOdds: l.getCleanLogOdds(),
 		hasBackgroundLoss: now-l.pool.backgroundLossAt.load() < lossMemory,
 	}
+}
+
+func (l *Link) getCleanLogOdds() float64 {
+	if l.profile.Backbone {
+		return cleanLogOdds
+	}
+	return accessCleanLogOdds
 }
 
 func (l *Link) updateLossState(now time.Duration, p *path, samples lossSamples, peerPrior wire.LossPrior) (hasChanged bool) {

@@ -24,6 +24,10 @@ func newSampledPort(seed uint64, pathCount int) *sampledPort {
 	return &sampledPort{now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), paths: make([]lossDetector, pathCount)}
 }
 
+func (s *sampledPort) buildContext() lossContext {
+	return lossContext{port: &s.correlators, correlator: &s.correlators.outbound, cleanLogOdds: cleanLogOdds}
+}
+
 // sendDatagrams delivers datagramCount on each path. The first lossyCount paths lose rate of all
 // datagrams, in gaps of burstLength.
 func (s *sampledPort) sendDatagrams(datagramCount, lossyCount int, rate, burstLength float64) {
@@ -34,7 +38,7 @@ func (s *sampledPort) sendDatagrams(datagramCount, lossyCount int, rate, burstLe
 			if index < lossyCount && s.random.Float64() < rate/burstLength {
 				samples = lossSamples{1 + burstLength, burstLength, 1}
 			}
-			if s.paths[index].addSamples(s.now, samples, lossContext{port: &s.correlators, correlator: &s.correlators.outbound}) {
+			if s.paths[index].addSamples(s.now, samples, s.buildContext()) {
 				s.changeCount++
 			}
 		}
@@ -100,6 +104,16 @@ func TestCorrelatorClassifiesPathsWithFewSamples(t *testing.T) {
 	port.sendDatagrams(400, 119, 0.03, 1)
 	port.testFirstPath(0)
 	port.sendDatagrams(10, 0, 0, 1)
+	assert.Zero(t, port.countLossyPaths())
+}
+
+func TestRecoveryOfAProvenPathEndsThePriorForLoss(t *testing.T) {
+	port := newSampledPort(2, 30)
+	port.testFirstPath(0.1)
+	port.sendDatagrams(15, 30, 0.1, 1)
+	require.Equal(t, 30, port.countLossyPaths())
+	port.paths[0].addSamples(port.now, lossSamples{sentCount: 2000}, port.buildContext())
+	port.sendDatagrams(100, 0, 0, 1)
 	assert.Zero(t, port.countLossyPaths())
 }
 

@@ -51,12 +51,12 @@ func (p *portCorrelators) start(now time.Duration, source *lossDetector) {
 	p.inbound.start(now, source)
 }
 
-// start lets loss interrupt a recovery but not the reverse, because a correlator for loss makes some
-// wrong states, which soon end.
+// start lets loss interrupt a recovery. Only a proven path may do the reverse, because a correlator for
+// loss makes some wrong states, which soon end.
 func (s *lossCorrelator) start(now time.Duration, source *lossDetector) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now < s.endsAt.load() && (!s.prior.IsRecovery || !source.isLossy) {
+	if now < s.endsAt.load() && (s.prior.IsRecovery != source.isLossy || !source.isProven) {
 		return
 	}
 	s.startedAt, s.prior = now, wire.LossPrior{Scope: wire.ScopeManyPaths, IsRecovery: !source.isLossy}

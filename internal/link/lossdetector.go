@@ -11,6 +11,8 @@ import (
 const (
 	// A gap makes a path suspect from suspectLogOdds. Suspect and lossy both end at cleanLogOdds.
 	suspectLogOdds, cleanLogOdds = -5, -10
+	// A PoP cannot afford that for the lossy paths to all its sites.
+	accessCleanLogOdds = -3
 	// A path becomes lossy at lossyLogOdds. With a prior, expectedLogOdds suffice, or expectedCallLogOdds under calls.
 	lossyLogOdds, expectedLogOdds, expectedCallLogOdds = 5, 3, 4
 	// From correlationLogOdds, loss is certain enough to start a correlator.
@@ -43,8 +45,10 @@ type lossDetector struct {
 	isLossy, isSuspect bool
 	// isUnconfirmed means that the path is lossy, and that no correlator predicted that or has followed it.
 	isUnconfirmed bool
-	lastGapAt     time.Duration
-	vote          correlationVote
+	// isProven means that the path is lossy by its own samples alone, and has started a correlator.
+	isProven  bool
+	lastGapAt time.Duration
+	vote      correlationVote
 }
 
 // lossContext is what a detector needs to know about its surroundings.
@@ -55,6 +59,7 @@ type lossContext struct {
 	peerPrior, linkPrior wire.LossPrior
 	// needsOwnGap means that priors alone must not make the path lossy.
 	needsOwnGap, hasBackgroundLoss bool
+	cleanLogOdds                   float64
 }
 
 func (v *lossDetector) addSamples(now time.Duration, samples lossSamples, context lossContext) (hasChanged bool) {
@@ -72,16 +77,17 @@ func (v *lossDetector) addSamples(now time.Duration, samples lossSamples, contex
 		v.lastGapAt = now
 	}
 	v.isSuspect = (v.isSuspect || hasGap && v.logOdds > suspectLogOdds) && v.logOdds > cleanLogOdds
-	if hasChanged = v.isStateWrong(hasGap, context.needsOwnGap); hasChanged {
+	if hasChanged = v.isStateWrong(hasGap, &context); hasChanged {
+		v.isSuspect = v.isSuspect && v.logOdds > context.cleanLogOdds
 		context.correlator.prolong(now, v.isLossy)
 		if v.isLossy = !v.isLossy; !v.isLossy && !v.isUnconfirmed {
 			context.port.start(now, v)
 		}
-		v.isUnconfirmed = v.isLossy && v.priors.getPortScope(false) == wire.ScopeFewPaths
+		v.isUnconfirmed, v.isProven = v.isLossy && v.priors.getPortScope(false) == wire.ScopeFewPaths, false
 	}
 	// The link's prior does not count, or wrong states could spread from port to port.
 	if v.isUnconfirmed && v.logOdds >= correlationLogOdds+priorLogOdds*float64(v.priors.link.GetScope(false)) {
-		v.isUnconfirmed = false
+		v.isUnconfirmed, v.isProven = false, true
 		context.port.start(now, v)
 	}
 	return hasChanged
@@ -104,18 +110,23 @@ func (v *lossDetector) applyPriors(priors lossPriors, hasBackgroundLoss bool) {
 	v.filter.raiseOdds(selectLevels(!v.isLossy), priorLogOdds*(float64(current)-float64(previous)))
 }
 
-func (v *lossDetector) isStateWrong(hasGap, needsOwnGap bool) bool {
+func (v *lossDetector) isStateWrong(hasGap bool, context *lossContext) bool {
 	switch scope := v.priors.getScope(v.isLossy); {
 	case v.isLossy && (scope == wire.ScopeAllPaths || v.isUnconfirmed):
 		return v.logOdds <= -expectedLogOdds
 	case v.isLossy:
-		return v.logOdds <= cleanLogOdds
+		return v.logOdds <= context.cleanLogOdds
 	case scope == wire.ScopeFewPaths:
 		return hasGap && v.logOdds >= lossyLogOdds
-	case needsOwnGap:
+	case context.needsOwnGap:
 		return hasGap && v.logOdds >= expectedCallLogOdds
 	}
 	return v.logOdds >= expectedLogOdds
+}
+
+// canEndPrior reports whether the port has a prior for loss, which a recovery of the path would end.
+func (v *lossDetector) canEndPrior() bool {
+	return v.isProven && v.priors.port.GetScope(false) != wire.ScopeFewPaths
 }
 
 // expire is for a path that may get no retests, so that no samples would end its state.

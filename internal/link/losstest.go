@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -36,8 +37,8 @@ type lossTest struct {
 	// avoidUntil is set on access links, where changing provider is cheaper than a test.
 	avoidUntil time.Duration
 	// inFlightCount probes are unacknowledged.
-	inFlightCount            float64
-	linkPriorAt, lastBurstAt time.Duration
+	inFlightCount                           float64
+	linkPriorAt, lastBurstAt, lastRefreshAt time.Duration
 	// backgroundLossAt is when this path last set pool.backgroundLossAt.
 	backgroundLossAt time.Duration
 }
@@ -72,6 +73,10 @@ func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority, ac
 
 func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
 	l.planFill(now, current, actions)
+	// The tests of all idle links between members would take the rate that the reported links need.
+	if l.isSeldomProbed() && now-l.lastTrafficAt > priorLifetime && (current.loss.isLossy || current.loss.isSuspect) {
+		current.loss = lossTest{}
+	}
 	if !l.profile.IsMetered || l.hasTraffic(now) {
 		l.planLossTest(now, current, actions)
 	}
@@ -96,7 +101,7 @@ func (l *Link) planFill(now time.Duration, current *path, actions *Actions) {
 
 func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) {
 	state := &current.loss
-	if !state.isLossy && !state.isSuspect || !l.delivers(current) || !l.isTestAllowed(now) {
+	if !state.isLossy && !state.isSuspect || !l.delivers(current) || !l.isTestAllowed(now, current) {
 		return
 	}
 	switch priority, needsProbes := l.getTestPriority(now, current); {
@@ -108,6 +113,20 @@ func (l *Link) planLossTest(now time.Duration, current *path, actions *Actions) 
 		state.lastBurstAt = now
 		state.inFlightCount += testBurstLength
 		actions.addBurst(current.provider, testBurstLength, wire.AckFast)
+	}
+	l.planRefresh(now, current, actions)
+}
+
+// planRefresh probes a lossy path that has few scheduled probes. Its odds decay, and follow their priors,
+// only with acknowledgements.
+func (l *Link) planRefresh(now time.Duration, current *path, actions *Actions) {
+	state := &current.loss
+	if !state.isLossy || l.profile.Backbone && !l.isSeldomProbed() {
+		return
+	}
+	if actions.isDue(now, max(state.lastBurstAt, state.lastRefreshAt, current.confirmedAt), BackboneProbeInterval) && l.admitProbes(now, scheduler.Measurement, 1) {
+		state.lastRefreshAt = now
+		actions.addProbe(current.provider, wire.AckFast)
 	}
 }
 
@@ -121,7 +140,12 @@ func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriori
 	case state.isUnconfirmed:
 		return probePriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-priorLogOdds
 	case state.isLossy: // Each clean round trip doubles the distance from retestLogOdds.
-		return probePriority{-state.logOdds, state.logOdds > recoveringLogOdds}, projectedLogOdds > max(2*state.logOdds-retestLogOdds, cleanLogOdds-1)
+		hasSubstitute := !l.profile.Backbone && l.selection.State() > health.Lossy
+		priority = probePriority{-state.logOdds, state.logOdds > recoveringLogOdds || hasSubstitute}
+		if state.canEndPrior() {
+			priority = probePriority{risk: callRisk}
+		}
+		return priority, projectedLogOdds > max(2*state.logOdds-retestLogOdds, 1.1*l.getCleanLogOdds())
 	case p.mayLoseCalls(now):
 		// Otherwise background loss on many paths with calls would hold the node at its ceiling.
 		backgroundAt := l.pool.backgroundLossAt.load()
@@ -133,8 +157,15 @@ func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriori
 
 // isTestAllowed keeps the thousands of access links of a lossy provider from all testing it. They
 // change provider on a suspicion, and test only when several lose and the PoP is in question.
-func (l *Link) isTestAllowed(now time.Duration) bool {
-	if l.profile.Backbone || l.selection.State() == health.Lossy {
+// One clean path then suffices, so the lossy ones take turns, each until its next gap.
+func (l *Link) isTestAllowed(now time.Duration, tested *path) bool {
+	hasEarlierTurn := func(p *path) bool { return l.isLossy(p) && l.delivers(p) && p.loss.lastGapAt < tested.loss.lastGapAt }
+	switch {
+	case l.profile.Backbone:
+		return true
+	case l.isLossy(tested) && !tested.loss.isUnconfirmed && !tested.loss.canEndPrior() && slices.ContainsFunc(l.paths, hasEarlierTurn):
+		return false
+	case l.selection.State() == health.Lossy:
 		return true
 	}
 	failingCount := 0

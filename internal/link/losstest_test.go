@@ -37,6 +37,8 @@ type callLink struct {
 	// arrivals holds the trains in flight, by arrival time.
 	arrivals map[time.Duration][]func()
 
+	// callProvider is wire.AnyProvider once the call has ended.
+	callProvider wire.ProviderID
 	conditions   gilbertLoss
 	missingCount int
 	firstLossAt  time.Duration
@@ -67,9 +69,9 @@ func (c *callLink) runUntil(timeout time.Duration, isDone func() bool) (elapsed 
 		}
 		delete(c.arrivals, c.now)
 		for sender, end := range c.ends {
-			if c.now%(20*time.Millisecond) == 0 {
-				c.pollAt[sender] = min(c.pollAt[sender], end.RecordSend(c.now, 0, wire.AckFast, 300))
-				c.sendBurst(sender, 0, Probe{DatagramCount: 1, Request: wire.AckFast})
+			if c.now%(20*time.Millisecond) == 0 && c.callProvider != wire.AnyProvider {
+				c.pollAt[sender] = min(c.pollAt[sender], end.RecordSend(c.now, c.callProvider, wire.AckFast, 300))
+				c.sendBurst(sender, c.callProvider, Probe{DatagramCount: 1, Request: wire.AckFast})
 			}
 			if c.now < c.pollAt[sender] {
 				continue

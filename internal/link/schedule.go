@@ -25,6 +25,11 @@ func (l *Link) getProbeInterval(now time.Duration) time.Duration {
 	return l.profile.ProbeInterval
 }
 
+// isSeldomProbed is true for a link between two PoPs, unless both members are designated.
+func (l *Link) isSeldomProbed() bool {
+	return l.profile.Backbone && l.profile.ProbeInterval > BackboneProbeInterval
+}
+
 // isPeerProbing reports whether the peer's scheduled probes are frequent enough to carry acknowledgements.
 func (l *Link) isPeerProbing() bool {
 	return l.profile.Backbone && 0 < l.peerProbeInterval && l.peerProbeInterval <= 2*BackboneProbeInterval

@@ -127,10 +127,16 @@ func (l *Link) getWorkingReason(now time.Duration, p *path) health.Reason {
 		return health.DelayStep
 	case now < p.overloadedUntil:
 		return health.Congested
-	case now < p.loss.avoidUntil, (p.size.mayBeMTULimited() || p.isSuspect()) && !p.carriesExpedited(now):
+	case now < p.loss.avoidUntil, (p.size.mayBeMTULimited() || p.isSuspect() || l.isUnverified(p)) && !p.carriesExpedited(now):
 		return health.MissedProbe
 	}
 	return health.NoFault
+}
+
+// isUnverified stands in for path.isSuspect where the peer sends no probes. The path may have failed long ago, and
+// the verdict takes up to four round trips of the slowest provider.
+func (l *Link) isUnverified(p *path) bool {
+	return l.isSeldomProbed() && l.check.overdue.Contains(p.provider)
 }
 
 // updateSelection chooses the providers, and returns when time alone next changes the choice.

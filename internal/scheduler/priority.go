@@ -40,6 +40,10 @@ var priorities = [PriorityCount]struct {
 	Periodic:    {"periodic", 1},
 }
 
+// Up to minMeasurementFraction of a node's rate, Measurement has starvedMeasurementShare instead. Loss causes
+// checks, and its tests would otherwise wait for seconds, until the buckets have refilled.
+const minMeasurementFraction, starvedMeasurementShare = 0.25, 0.6
+
 func (p Priority) String() string { return priorities[p].name }
 
 // Request is for datagrams that leave together.

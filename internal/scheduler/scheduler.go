@@ -57,6 +57,8 @@ type Scheduler struct {
 	// mutex also guards every Account.
 	mutex  sync.Mutex
 	bucket tokenBucket
+	// measured is charged only by requests of Measurement.
+	measured tokenBucket
 }
 
 // Account is a Scheduler's state for one peer.
@@ -109,12 +111,19 @@ func (s *Scheduler) spendTokens(now time.Duration, account *Account, request Req
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	account.granted.raiseRate(now, grant)
+	nodeShare := share
+	if request.Priority == Measurement && s.measured.hasTokens(now, share) {
+		nodeShare = starvedMeasurementShare
+	}
 	switch {
 	case request.Priority == Transfer && s.bucket.hasTokens(now, share):
 		s.bucket.spendTokens(now, cost, rate)
-	case grant > 0 && s.bucket.hasTokens(now, share) && account.granted.hasTokens(now, share):
+	case grant > 0 && s.bucket.hasTokens(now, nodeShare) && account.granted.hasTokens(now, share):
 		s.bucket.spendTokens(now, cost, rate)
 		account.granted.spendTokens(now, cost, grant)
+		if request.Priority == Measurement && s.measured.hasTokens(now, 2*priorities[Measurement].burstShare) {
+			s.measured.spendTokens(now, cost, rate*minMeasurementFraction)
+		}
 	case request.Priority == Liveness && account.guaranteed.hasTokens(now, share):
 		account.guaranteed.spendTokens(now, cost, LivenessRate)
 	default:
@@ -127,7 +136,12 @@ func (s *Scheduler) spendTokens(now time.Duration, account *Account, request Req
 func (s *Scheduler) GetRetryTime(account *Account, request Request) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.bucket.fullAt, account.granted.fullAt) - time.Duration(request.getBurstShare()*float64(BurstDuration))
+	share := request.getBurstShare()
+	nodeAt := s.bucket.getRefillTime(share)
+	if request.Priority == Measurement {
+		nodeAt = min(nodeAt, max(s.measured.getRefillTime(share), s.bucket.getRefillTime(starvedMeasurementShare)))
+	}
+	return max(nodeAt, account.granted.getRefillTime(share))
 }
 
 // CountDatagrams returns how many datagrams of priority were admitted, and how many requests were refused.
@@ -155,7 +169,11 @@ func (b *tokenBucket) raiseRate(now time.Duration, rate float64) {
 
 // hasTokens reports whether less than burstShare of the bucket is spent.
 func (b *tokenBucket) hasTokens(now time.Duration, burstShare float64) bool {
-	return float64(b.fullAt-now) < burstShare*float64(BurstDuration)
+	return b.getRefillTime(burstShare) < now
+}
+
+func (b *tokenBucket) getRefillTime(burstShare float64) time.Duration {
+	return b.fullAt - time.Duration(burstShare*float64(BurstDuration))
 }
 
 func (b *tokenBucket) spendTokens(now time.Duration, count, rate float64) {

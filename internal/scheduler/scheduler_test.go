@@ -68,6 +68,20 @@ func TestEachPriorityGetsWhatHigherOnesLeave(t *testing.T) {
 	}
 }
 
+func TestMeasurementsContinueAfterABurstOfChecks(t *testing.T) {
+	const duration = 2 * time.Second
+	var s Scheduler
+	var account Account
+	account.SetGrant(MaxReceiveRate)
+	require.True(t, s.Admit(start, &account, Request{Priority: Repair, DatagramCount: 3 * BaseRate}))
+	request := Request{Priority: Measurement, DatagramCount: 1}
+	for now := start; now < start+duration; now = max(now, s.GetRetryTime(&account, request)) + 1 {
+		require.True(t, s.Admit(now, &account, request))
+	}
+	admittedCount, _ := s.CountDatagrams(Measurement)
+	assert.InEpsilon(t, minMeasurementFraction*BaseRate/MeasurementCost*(duration+BurstDuration/10).Seconds(), admittedCount, 0.01)
+}
+
 func TestStarvationLowersTheCeilingsAndStallsDoNot(t *testing.T) {
 	var s Scheduler
 	account, now := &newAccounts(&s, 1, ActivePoP)[0], start

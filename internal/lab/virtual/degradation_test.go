@@ -131,6 +131,25 @@ func TestSiteAvoidsItsPoPWhileTheAccessLinkIsLossy(t *testing.T) {
 	})
 }
 
+// The limit is under stableTime because the tests of all sites share one rate, and a real PoP has more sites.
+func TestAllSitesReturnSoonAfterAccessLoss(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 7, popCount: 4, siteCount: 120}, func(b *backbone) {
+		sites := b.listSitesAt(iad)
+		for _, site := range sites {
+			b.startFlow(voice, sin, site)
+		}
+		time.Sleep(time.Second)
+		undo := b.network.applyFault("{action: set_access, pop: iad, loss_percent: 20}", sites...)
+		time.Sleep(2 * time.Second)
+		undo()
+		time.Sleep(3500 * time.Millisecond)
+		for _, call := range b.flows {
+			assert.True(b.t, b.endsAtSitePoP(b.listFlowPaths(call), call.destination), call.String())
+		}
+	})
+}
+
 func TestLargePacketsCrossWhenEveryPathIsMTULimited(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 8, popCount: 3, initialFaults: []string{"{action: set_paths, mtu: 1280}"}}, func(b *backbone) {

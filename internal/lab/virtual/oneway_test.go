@@ -27,6 +27,16 @@ events:
 	}
 }
 
+// The replies to route probes return over links between members that carry no packet on that provider.
+func TestCallsStayOnAPathWhoseReverseFailsBetweenMembers(t *testing.T) {
+	playScenarioText(t, `
+duration: 9s
+underlay: {pops: 7, members: {gru: 2, sin: 2}}
+sites: {count: 14, tenants: 1}
+traffic: [{class: trading, flows: 2, pairs: uniform, from: sin, to: gru, packets_per_second: 50, bidirectional: true}]
+events: [{at: 1s, action: set_paths, from: gru, providers: d, one_way: true, down: true}]`)
+}
+
 // iad is the other PoP of the sites at sjc and gru, so it gets the first copy, and sjc the second.
 func TestDivertedFlowKeepsTheBestRouteAtItsActivePoP(t *testing.T) {
 	playScenarioText(t, `
