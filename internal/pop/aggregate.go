@@ -46,12 +46,13 @@ func (n *neighbor) allAggregates(yield func(*aggregate) bool) {
 	}
 }
 
-func (a *aggregate) setRoutes(routes *failover.Choice, class *policy.Class) egressChoice {
+func (w *worker) setRoutes(a *aggregate, routes *failover.Choice, class *policy.Class) egressChoice {
 	planned := make([]route.Route, len(routes.Routes))
 	for index := range planned {
 		planned[index] = routes.Routes[index].Planned
 	}
 	choice := &egressChoice{aggregate: a, routes: routes, limits: a.SetRoutes(planned, class.Service == wire.ServiceBulk)}
+	choice.isIngressFull = choice.limits.IsCapped() && w.arePortsFull(routes.Table)
 	a.choice.Store(choice)
 	return *choice
 }
@@ -95,13 +96,9 @@ type delayedPacket struct {
 // The excess of a latency class is demoted: it travels as bulk, so only where there is room. So
 // is all of a flooding flow, which a failover would otherwise move onto the paths of other calls.
 func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop.Reason {
-	wireBytes := packet.Size() + wire.PacketOverhead(egress.routes.Routes[0].Planned.Segments.Len())
-	if wireBytes > wire.UnderlayMTU {
-		wireBytes += wire.DatagramOverhead + 2*wire.RecordHeaderSize
-	}
-	decision := egress.limits.AdmitPacket(w.Now(), w.index, &packet.entry.pinnedFlow, qos.Packet{Tenant: packet.destination.Tenant, FlowLabel: packet.flowLabel, WireBytes: wireBytes})
+	decision := egress.limits.AdmitPacket(w.Now(), w.index, &packet.entry.pinnedFlow, egress.describePacket(packet))
 	chosen, isBulk := &egress.routes.Routes[decision.RouteIndex], packet.class.Service == wire.ServiceBulk
-	isCapped := chosen.Planned.LimitBps == chosen.Planned.PlannedBps // The controller found no more room.
+	isCapped := egress.limits.IsCapped()
 	if decision.IsExcess && (isBulk || decision.IsFlooding && isCapped) {
 		return drop.RateLimit
 	}
@@ -122,6 +119,14 @@ func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop
 		return drop.None
 	}
 	return w.sendCopies(egress, chosen, packet)
+}
+
+func (e egressChoice) describePacket(packet *classifiedPacket) qos.Packet {
+	wireBytes := packet.Size() + wire.PacketOverhead(e.routes.Routes[0].Planned.Segments.Len())
+	if wireBytes > wire.UnderlayMTU {
+		wireBytes += wire.DatagramOverhead + 2*wire.RecordHeaderSize
+	}
+	return qos.Packet{Tenant: packet.destination.Tenant, FlowLabel: packet.flowLabel, WireBytes: wireBytes}
 }
 
 var demotedClass = policy.Class{Service: wire.ServiceBulk, Copies: 1}

@@ -84,7 +84,15 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	if egress.hasFailed() {
 		egress, ok = w.selectBackupSite(packet, &w.flow, egress, ok)
 	}
-	w.correctTreatment(source, packet, received, treatment|w.selectStandbyTreatment(source, egress, packet.class))
+	treatment |= w.selectStandbyTreatment(source, egress, packet.class)
+	if egress.allowsSpill(packet) {
+		spilled := w.spillPacket(source, egress, packet, received)
+		if spilled.isDiverted {
+			return drop.SecondCopy
+		}
+		egress, treatment = spilled.egress, treatment|spilled.treatment
+	}
+	w.correctTreatment(source, packet, received, treatment)
 	if !ok {
 		w.countSentPacket(packet, received, class, 0)
 		return drop.NotReady

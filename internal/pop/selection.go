@@ -21,6 +21,8 @@ type egressChoice struct {
 	routes    *failover.Choice
 	// limits is parallel to routes.Routes.
 	limits *qos.Routes
+	// isIngressFull means that limits is capped by this PoP's own ports.
+	isIngressFull bool
 	// site grades the egress's link to the destination site, and rank the whole way there.
 	site failover.Grade
 	rank health.Reason
@@ -125,5 +127,5 @@ func (w *worker) selectRoutes(egress *neighbor, class *policy.Class) egressChoic
 	if choice := traffic.choice.Load(); choice != nil && w.node.tracker.IsCurrent(w.Now(), choice.routes, table) {
 		return *choice
 	}
-	return traffic.setRoutes(w.node.tracker.Select(w.Now(), table, egress.id, class.Service, class.ID, w.config.policy.DefaultClass().ID), class)
+	return w.setRoutes(traffic, w.node.tracker.Select(w.Now(), table, egress.id, class.Service, class.ID, w.config.policy.DefaultClass().ID), class)
 }

@@ -21,6 +21,7 @@ type topology struct {
 // popEntry is a PoP of one snapshot.
 type popEntry struct {
 	endpoint *vasterlinev1.PopEndpoint
+	ports    []*vasterlinev1.Port
 	// digest changes with endpoint.
 	digest uint64
 	// undrainedAt is when the last drain ended. The PoP may have just restarted, unnoticed.
@@ -56,7 +57,7 @@ func (n *Node) compileTopology(next *snapshot) {
 	previous := *next
 	next.pops, next.providerNames = nil, [wire.MaxProviders]string{}
 	for id, pop := range n.topology.pops {
-		entry := &popEntry{endpoint: vasterlinev1.NewPopEndpoint(pop, n.topology.providerIDs)}
+		entry := &popEntry{endpoint: vasterlinev1.NewPopEndpoint(pop, n.topology.providerIDs), ports: pop.GetPorts()}
 		encoded, _ := proto.Marshal(entry.endpoint) // It holds only strings that were unmarshaled.
 		entry.digest = maphash.Bytes(digestSeed, encoded)
 		if before := previous.findPoP(id); before != nil {

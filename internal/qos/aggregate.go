@@ -45,6 +45,7 @@ type Aggregate struct {
 	// These are the arguments of SetSiblingLoads.
 	siblingLoads     []*controlv1.RouteLoad
 	withheldFraction float64
+	surplus          atomic.Pointer[surplusFlows]
 }
 
 // Demand is the traffic offered to an aggregate, before any limit.
@@ -59,6 +60,7 @@ type Routes struct {
 	planned   []route.Route
 	states    []*routeState
 	isBulk    bool
+	isCapped  bool
 }
 
 // routeState lasts for as long as consecutive epochs have its segment list.
@@ -91,6 +93,7 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 		return previous
 	}
 	a.routes = &Routes{aggregate: a, planned: planned, states: make([]*routeState, len(planned)), isBulk: isBulk}
+	a.routes.isCapped = !isBulk && planned[0].LimitBps == planned[0].PlannedBps
 	for index, added := range planned {
 		var state *routeState
 		if oldIndex := slices.IndexFunc(previous.planned, func(old route.Route) bool { return old.Segments == added.Segments }); oldIndex >= 0 {
@@ -171,10 +174,7 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 		// The flow's route is missing from r only if another worker has just replaced r.
 		reference.flow, index = f, max(r.findIndex(f.route.Load()), 0)
 	}
-	f.counter.Add(packetUnit + uint64(packet.WireBytes))
-	if f.lastPacketAt.Load() != int64(now) {
-		f.lastPacketAt.Store(int64(now))
-	}
+	f.countPacket(now, packet.WireBytes)
 
 	isFlooding := !r.isBulk && f.isFlooding.Load()
 	if isFlooding { // It travels as bulk, which has no tolerance.
@@ -197,6 +197,13 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 		backlog = 0
 	}
 	return Decision{RouteIndex: index, Delay: backlog, IsFlooding: isFlooding}
+}
+
+func (f *flow) countPacket(now time.Duration, wireBytes int) {
+	f.counter.Add(packetUnit + uint64(wireBytes))
+	if f.lastPacketAt.Load() != int64(now) {
+		f.lastPacketAt.Store(int64(now))
+	}
 }
 
 // FindRouteIndex returns the route that a flow has, or would get now. It changes nothing.
@@ -272,6 +279,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	if a.routes != nil {
 		a.assignSiblingLoads()
 		a.moveExcess(true)
+		a.selectSurplusFlows()
 		a.divideRoutes()
 	}
 	return a.demand.RateBps > previous.RateBps*surgeFactor+surgeBps

@@ -24,7 +24,7 @@ const (
 // and each tenant's part among its flows, so opening more flows gains a tenant only their minimum.
 func (a *Aggregate) divideRoutes() {
 	var contended map[*routeState]map[wire.TenantID][]*flow
-	for _, f := range a.flows {
+	for _, f := range a.listRoutedFlows() {
 		state := f.route.Load()
 		switch {
 		case f.rateBps == 0 || !f.isMeasured:

@@ -55,14 +55,14 @@ func (r *Routes) selectRoute(rateBps float64, excluded *routeState) (best *route
 // moveExcess moves flows off routes that are gone or over their limit. It starts with the newest,
 // so that a long call is the last to be disturbed.
 func (a *Aggregate) moveExcess(areSiblingLoadsMeasured bool) {
-	r := a.routes
+	r, flows := a.routes, a.listRoutedFlows()
 	for _, state := range r.states {
 		state.loadBps = state.siblingBps
 	}
-	for _, f := range a.flows {
+	for _, f := range flows {
 		f.route.Load().loadBps += f.rateBps
 	}
-	for _, f := range a.flows {
+	for _, f := range flows {
 		if r.findIndex(f.route.Load()) < 0 {
 			f.moveTo(r.selectRoute(f.rateBps, nil))
 		}
@@ -70,7 +70,7 @@ func (a *Aggregate) moveExcess(areSiblingLoadsMeasured bool) {
 	if len(r.states) == 1 {
 		return
 	}
-	for _, f := range slices.Backward(a.flows) {
+	for _, f := range slices.Backward(flows) {
 		if target := r.findBetterRoute(f); target != nil {
 			if areSiblingLoadsMeasured && r.isBulk {
 				f.predictSiblingMove(target)

@@ -36,7 +36,7 @@ func (a *Aggregate) ListLoads() (loads []*controlv1.RouteLoad) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	byKey := map[loadKey]*controlv1.RouteLoad{}
-	for _, f := range a.flows {
+	for _, f := range a.listRoutedFlows() {
 		key := loadKey{route: f.route.Load()}
 		ratio := key.route.getLoadRatio(0)
 		if f.rateBps == 0 || ratio < minListedRatio {

@@ -1,0 +1,62 @@
+package virtual
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+var (
+	spillSeedCount   = flag.Int64("spill-seeds", 1, "number of seeds of TestDefaultTrafficSpillsToTheSecondaryPoP")
+	spillMemberCount = flag.Int("spill-members", 1, "members of the overloaded PoP in that test")
+	spillPortMbps    = flag.Int("spill-port-mbps", 2, "capacity of its ports after the cut")
+)
+
+// The load is 1.5 times what the cut leaves.
+func TestDefaultTrafficSpillsToTheSecondaryPoP(t *testing.T) {
+	for _, direction := range []string{"outbound", "inbound"} {
+		for seed := range *spillSeedCount {
+			t.Run(fmt.Sprint(direction, "/seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				declaredMbps := 10 * float64(*spillPortMbps)
+				options := backboneOptions{seed: seed, popCount: 5, pathMbps: declaredMbps, portMbps: declaredMbps, memberCounts: map[string]int{"lhr": *spillMemberCount}}
+				runBackbone(t, options, func(b *backbone) { b.checkSpill(direction == "outbound") })
+			})
+		}
+	}
+}
+
+func (b *backbone) checkSpill(isOutbound bool) {
+	halfMbps := trafficKind{0, voice.interval, 1130}
+	b.startFlow(voice, lhr, iad)
+	b.startFlow(voice, iad, lhr)
+	for _, peer := range []int{iad, sin, sjc} {
+		if flowCount := 4 * *spillPortMbps; isOutbound {
+			b.startFlows(halfMbps, flowCount, lhr, peer)
+		} else {
+			b.startFlows(halfMbps, flowCount, peer, lhr)
+		}
+	}
+	time.Sleep(2 * time.Second)
+	undo := b.network.applyFault(fmt.Sprintf("{action: set_port, pop: lhr, capacity_mbps: %d}", *spillPortMbps))
+	time.Sleep(stableTime + maxFlightTime)
+	lostCount, sentCount := 0, len(b.flows)*int(2*stableTime/voice.interval)
+	for _, result := range observeFlows(b.flows, 2*stableTime-maxFlightTime, func() {}) {
+		lostCount += len(result.lostAt)
+	}
+	b.t.Logf("lost %d packets of %d while stable", lostCount, sentCount)
+	assert.Less(b.t, lostCount, sentCount/100)
+
+	undo()
+	time.Sleep(2 * stableTime)
+	b.network.mutex.Lock()
+	clear(b.network.hops)
+	b.network.mutex.Unlock()
+	b.assertNoLoss(observeFlows(b.flows, 0, func() {}))
+	for _, returned := range b.flows {
+		assert.True(b.t, b.endsAtSitePoP(b.listFlowPaths(returned), returned.destination), returned.String())
+	}
+}

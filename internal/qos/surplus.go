@@ -1,0 +1,88 @@
+package qos
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// SurplusFlow is a flow that does not fit the routes of its aggregate, for which the controller has found
+// no more capacity. The ingress may spill it to another PoP. It still counts as demand here, so that the
+// controller raises the limit before the flow returns.
+type SurplusFlow struct {
+	flow      *flow
+	spilledAt atomic.Int64
+}
+
+// surplusFlows is immutable.
+type surplusFlows map[flowKey]*SurplusFlow
+
+// FindSurplusFlow returns nil if the flow fits.
+func (r *Routes) FindSurplusFlow(packet Packet) *SurplusFlow {
+	if !r.isCapped {
+		return nil
+	}
+	return r.aggregate.getSurplusFlows()[flowKey{tenant: packet.Tenant, label: packet.FlowLabel}]
+}
+
+// IsCapped reports whether the controller has found no more capacity for a latency class.
+func (r *Routes) IsCapped() bool { return r.isCapped }
+
+func (a *Aggregate) getSurplusFlows() surplusFlows {
+	if flows := a.surplus.Load(); flows != nil {
+		return *flows
+	}
+	return nil
+}
+
+// RecordSpilledPacket replaces AdmitPacket for a packet that takes none of the aggregate's routes.
+func (s *SurplusFlow) RecordSpilledPacket(now time.Duration, packet Packet) {
+	s.spilledAt.Store(int64(now))
+	s.flow.countPacket(now, packet.WireBytes)
+}
+
+// IsSpilled reports whether the flow's latest packet was spilled. s may be nil.
+func (s *SurplusFlow) IsSpilled() bool {
+	return s != nil && s.flow.lastPacketAt.Load() <= s.spilledAt.Load()
+}
+
+// listRoutedFlows returns the flows that load the routes, oldest first.
+func (a *Aggregate) listRoutedFlows() []*flow {
+	surplus := a.getSurplusFlows()
+	if len(surplus) == 0 {
+		return a.flows
+	}
+	return slices.DeleteFunc(slices.Clone(a.flows), func(f *flow) bool { return surplus[f.flowKey].IsSpilled() })
+}
+
+// selectSurplusFlows follows moveExcess. A spilled flow returns once it fits a limit. A route over its limit
+// gives up its largest flows, and further ones for each that the ingress has been unable to spill.
+func (a *Aggregate) selectSurplusFlows() {
+	const rateNoiseFactor = 1.03
+	r, previous := a.routes, a.getSurplusFlows()
+	if !r.isCapped {
+		a.surplus.Store(nil)
+		return
+	}
+	next, freedBps := surplusFlows{}, map[*routeState]float64{}
+	for _, f := range slices.SortedStableFunc(slices.Values(a.flows), func(x, y *flow) int { return cmp.Compare(y.rateBps, x.rateBps) }) {
+		state, known := f.route.Load(), previous[f.flowKey]
+		switch {
+		case known.IsSpilled():
+			if target := r.selectRoute(f.rateBps, nil); target.getLoadRatio(f.rateBps) <= 1 {
+				f.route.Store(target)
+				target.loadBps += f.rateBps
+			} else {
+				next[f.flowKey] = known
+			}
+		case f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*state.limitBps:
+		case known != nil:
+			next[f.flowKey] = known
+		default:
+			next[f.flowKey] = &SurplusFlow{flow: f}
+			freedBps[state] += f.rateBps
+		}
+	}
+	a.surplus.Store(&next)
+}
