@@ -193,7 +193,8 @@ func (l *Link) findPath(provider wire.ProviderID) *path {
 // anew, and probes every path. Poll must follow.
 func (l *Link) Reset(now time.Duration) {
 	if l.resetAt != 0 {
-		l.peerHealth.RecordFault(now-health.MinFlapDuration, health.TimedOut) // However short, a restart is no false alarm.
+		// However short, a restart is no false alarm. A node that was paused or cut off may notice it long after.
+		l.peerHealth.RecordFault(min(max(l.confirmedAt, l.resetAt), now-health.MinFlapDuration), health.TimedOut)
 	}
 	// A restart explains the failure, so only a repeated one is held down.
 	l.peerHealth.RecordRecovery(now, now, 0)
