@@ -147,3 +147,16 @@ the next run gave 493 to 620 ms. That is one run each, so the host may have help
 
 `scale-cables` itself takes 25 of the 32 cores on average. Version 0.1.0 broke the recovery promise there, with voice gaps of up to 3.9 s in an invalid run. The search
 without the scheduler had 2.4 s and lost 12% of the calls' packets while stable. With the scheduler it lost none, but had 3.2 s in an invalid run. Both runs precede the fix above.
+
+## A dead provider on an idle link between members
+
+Chaos seed 8074 stopped a flow of 2 packets a second for over 3 s, in real time only. Logs of each packet showed that the designated members
+knew three providers to be cut, while the idle link to the flow's member still called them healthy. The verdict then took 1.5 s and more, because the
+only provider left had a round trip of 460 ms. Traffic other than calls now leaves such a path when its check is overdue.
+
+| The failing round alone | Runs | Longest outage over 2 s | Over 3 s |
+| --- | --- | --- | --- |
+| Before | 24 | 3 | 2 |
+| After | 66 | 1, while a test suite loaded the same machine | 0 |
+
+The three traced runs that were worst had outages of 2 to 2.6 s. One untraced run had 7.9 s, which this cause does not explain.

@@ -99,3 +99,21 @@ That supports, but does not prove, that the packet was a late one that met the o
 
 After the rewrite, chaos seed 521 kept flows on a site's secondary PoP for good. A retry is answered on two routes, so an old "down" arrived just after the
 "healthy" that had ended the site's probes. Nothing restarted them, because no packet went there to cause a notice. Every reply now keeps an unhealthy site pending.
+
+## Further faults of a last PoP that works one way
+
+Of six reduced scenarios, three faults in each direction, five failed before these changes and none after.
+
+| Fault | Change | Rejected |
+| --- | --- | --- |
+| It restarts | The leader relays handshakes. That also keeps keys from expiring in a long fault. | Relaying acknowledgements too: an election would be a path failure. Stored sessions risk a repeated nonce, and a one-message handshake can be replayed. |
+| A provider fails without a controller | The blind copies take every provider, as far as the rate for measurements allows | Rotating providers leaves 25% loss. Unlimited copies would quadruple the traffic to a dead PoP. |
+| A provider loses packets | Receivers leave out the paths that they measure as lossy | |
+
+The first relay failed for a PoP that only receives. A response had arrived from one neighbor, so it took that neighbor for a relay.
+
+Chaos seed 8079 had another cause than my guess, which was the solver's tolerance on degraded paths. A diverted trading flow reached its active
+PoP as the second copy, and took the second copy's slower route. Only copies that share a PoP now divide its routes.
+
+These changes shifted the timing of a member test, which then failed every time: route probes through a transit PoP stayed sealed for a dead member,
+because only packets caused a notice.

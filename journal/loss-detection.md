@@ -323,3 +323,49 @@ Both designs on seeds 5000 to 5023, before the last row and while a verdict need
 - A sweep needs one path's verdict first. The third design could also start one from pooled idle samples alone.
 - Two halves of 120 PoPs need about 100 probes on each of 119 links, which is 4 s of the ceiling at best. That size was not run.
 - No real lab has run with loss on this design.
+
+## Slow returns after loss
+
+Chaos seeds 522, 8090 and 8182 kept calls off a repaired provider or PoP for over 5 s. Seed 522 no longer failed as a whole, so the causes
+came from statistics in virtual time. Times are in seconds, as median / maximum.
+
+**Between members.** 12 PoPs of 2 members, 6 seeds before and 8 after. The earlier guess, that the further links share the retests' rate, was half right.
+A lossy path's odds also decay only with acknowledgements, and such a link had one every 25 s. An idle link now discards its loss states, and one with traffic probes
+its lossy paths twice a second. The two went in together.
+
+| A provider's fault | Return before | After | Added datagrams/s per PoP before | After |
+| --- | --- | --- | --- | --- |
+| 3% | 1.2 / 7.9 | 1.1 / 1.5 | 1,890 | 1,011 |
+| 4% in bursts of 4 | 4.0 / 7.5 | 1.7 / 2.8 | 2,330 | 1,206 |
+| 5% corrupted | 1.5 / 8.2 | 1.2 / 1.7 | 1,948 | 1,027 |
+
+One of those runs took 6.9 s to leave 4% in bursts. 48 further runs took at most 3.9 s, against 4.8 s in 24 before.
+
+**After a fault of 1 s.** The prior for loss outlived the fault by seconds, and no recovery could interrupt it. Return after 10% in bursts of 4:
+
+| Version, cumulative | 1 member | 2 members |
+| --- | --- | --- |
+| Before (6 seeds) | 3.3 / 4.1 | 4.5 / 5.1 |
+| A path that proved the loss ends the prior when it recovers (8) | 2.7 / 4.0 | 3.6 / 4.3 |
+| Its retests go first (8) | 1.8 / 3.9 | 1.2 / 5.2 |
+| With the changes below (24) | | 2.6 / 4.9 |
+
+The tail remains. In traces, such a port has no proven path that is still tested, and routine retests get no rate for 3 s.
+
+**On access links.** 20% loss for 2 s on all sites of a PoP, 24 seeds. The time is until the PoP calls a site healthy.
+
+| Version, cumulative | Median | p90 | Maximum | Runs that broke the promise |
+| --- | --- | --- | --- | --- |
+| Before | 3.0 | 4.5 | 5.5 | 3 |
+| A link's paths take turns, and get the probes above | 2.4 | 4.7 | 6.0 | 6 |
+| Clean at L = −3, not −10 | 1.2 | 2.9 | 4.2 | 0 |
+| A quarter of the node's rate is kept for measurements. A link with a clean path goes last. | 0.7 | 2.6 | 3.9 | 0 |
+| Probes in flight aim at −3 too | 0.7 | 2.2 | 4.1 | 0 |
+| A path whose burst is refused still gets those probes | 0.6 | 1.3 | 3.3 | 0 |
+
+The first step assumed that the edge's grant was the limit. It was the PoP's own rate: the checks of 50 calls left 1.7 s of debt, and no test ran
+for 3 s. In the last step, a path had waited at the lowest priority, because it never learned that the prior had changed.
+The lower threshold has a cost in principle: loss that falls from 20% to 3% first looks repaired. With a constant 3%, edges changed PoP
+15 times in 6 runs, against 38 before.
+
+An edge without calls can still take over 5 s to return, which breaks no promise.

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -48,7 +49,9 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 		if hasGap && !state.isLossy && state.logOdds > doubtLogOdds {
 			state.avoidUntil = now + accessSuspicionTime
 		}
-		state.expire(now)
+		if l.selection.State() > health.Lossy { // Otherwise the retests go on, and one may wait for its turn.
+			state.expire(now)
+		}
 	}
 	return hasGap || state.isLossy || state.isSuspect
 }
@@ -69,16 +72,9 @@ func (l *Link) informSiblings(now time.Duration, source *path) {
 // buildLossContext needs a gap on an access path, because nothing would test one that a prior had made lossy.
 func (l *Link) buildLossContext(now time.Duration, p *path, correlator *lossCorrelator) lossContext {
 	return lossContext{
-		port: l.getCorrelators(p), correlator: correlator, needsOwnGap: !l.profile.Backbone, cleanLogOdds: l.getCleanLogOdds(),
+		port: l.getCorrelators(p), correlator: correlator, needsOwnGap: !l.profile.Backbone, isAccess: !l.profile.Backbone,
 		hasBackgroundLoss: now-l.pool.backgroundLossAt.load() < lossMemory,
 	}
-}
-
-func (l *Link) getCleanLogOdds() float64 {
-	if l.profile.Backbone {
-		return cleanLogOdds
-	}
-	return accessCleanLogOdds
 }
 
 func (l *Link) updateLossState(now time.Duration, p *path, samples lossSamples, peerPrior wire.LossPrior) (hasChanged bool) {

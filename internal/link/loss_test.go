@@ -25,7 +25,7 @@ func newSampledPort(seed uint64, pathCount int) *sampledPort {
 }
 
 func (s *sampledPort) buildContext() lossContext {
-	return lossContext{port: &s.correlators, correlator: &s.correlators.outbound, cleanLogOdds: cleanLogOdds}
+	return lossContext{port: &s.correlators, correlator: &s.correlators.outbound}
 }
 
 // sendDatagrams delivers datagramCount on each path. The first lossyCount paths lose rate of all

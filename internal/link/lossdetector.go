@@ -11,8 +11,6 @@ import (
 const (
 	// A gap makes a path suspect from suspectLogOdds. Suspect and lossy both end at cleanLogOdds.
 	suspectLogOdds, cleanLogOdds = -5, -10
-	// A PoP cannot afford that for the lossy paths to all its sites.
-	accessCleanLogOdds = -3
 	// A path becomes lossy at lossyLogOdds. With a prior, expectedLogOdds suffice, or expectedCallLogOdds under calls.
 	lossyLogOdds, expectedLogOdds, expectedCallLogOdds = 5, 3, 4
 	// From correlationLogOdds, loss is certain enough to start a correlator.
@@ -58,8 +56,7 @@ type lossContext struct {
 	correlator           *lossCorrelator
 	peerPrior, linkPrior wire.LossPrior
 	// needsOwnGap means that priors alone must not make the path lossy.
-	needsOwnGap, hasBackgroundLoss bool
-	cleanLogOdds                   float64
+	needsOwnGap, hasBackgroundLoss, isAccess bool
 }
 
 func (v *lossDetector) addSamples(now time.Duration, samples lossSamples, context lossContext) (hasChanged bool) {
@@ -78,7 +75,7 @@ func (v *lossDetector) addSamples(now time.Duration, samples lossSamples, contex
 	}
 	v.isSuspect = (v.isSuspect || hasGap && v.logOdds > suspectLogOdds) && v.logOdds > cleanLogOdds
 	if hasChanged = v.isStateWrong(hasGap, &context); hasChanged {
-		v.isSuspect = v.isSuspect && v.logOdds > context.cleanLogOdds
+		v.isSuspect = v.isSuspect && !context.isAccess
 		context.correlator.prolong(now, v.isLossy)
 		if v.isLossy = !v.isLossy; !v.isLossy && !v.isUnconfirmed {
 			context.port.start(now, v)
@@ -112,16 +109,23 @@ func (v *lossDetector) applyPriors(priors lossPriors, hasBackgroundLoss bool) {
 
 func (v *lossDetector) isStateWrong(hasGap bool, context *lossContext) bool {
 	switch scope := v.priors.getScope(v.isLossy); {
-	case v.isLossy && (scope == wire.ScopeAllPaths || v.isUnconfirmed):
-		return v.logOdds <= -expectedLogOdds
 	case v.isLossy:
-		return v.logOdds <= context.cleanLogOdds
+		return v.logOdds <= v.getRecoveryLogOdds(context.isAccess)
 	case scope == wire.ScopeFewPaths:
 		return hasGap && v.logOdds >= lossyLogOdds
 	case context.needsOwnGap:
 		return hasGap && v.logOdds >= expectedCallLogOdds
 	}
 	return v.logOdds >= expectedLogOdds
+}
+
+// getRecoveryLogOdds returns the threshold at which a lossy path is clean. A PoP can afford cleanLogOdds only
+// for the first of the paths to its sites.
+func (v *lossDetector) getRecoveryLogOdds(isAccess bool) float64 {
+	if scope := v.priors.getScope(true); v.isUnconfirmed || scope == wire.ScopeAllPaths || isAccess && scope == wire.ScopeManyPaths {
+		return -expectedLogOdds
+	}
+	return cleanLogOdds
 }
 
 // canEndPrior reports whether the port has a prior for loss, which a recovery of the path would end.

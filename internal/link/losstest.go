@@ -145,7 +145,7 @@ func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriori
 		if state.canEndPrior() {
 			priority = probePriority{risk: callRisk}
 		}
-		return priority, projectedLogOdds > max(2*state.logOdds-retestLogOdds, 1.1*l.getCleanLogOdds())
+		return priority, projectedLogOdds > max(2*state.logOdds-retestLogOdds, state.getRecoveryLogOdds(!l.profile.Backbone)-1)
 	case p.mayLoseCalls(now):
 		// Otherwise background loss on many paths with calls would hold the node at its ceiling.
 		backgroundAt := l.pool.backgroundLossAt.load()

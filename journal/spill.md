@@ -1,0 +1,31 @@
+# Default traffic beyond a PoP's ports
+
+## The problem
+
+With all ports of a PoP cut below its `default` traffic, the excess was dropped although the sites' secondary PoP was idle. Only overload of
+every remaining route excuses loss, and only calls must stay at their primary PoP. So this broke the recovery promise: 26.7% of the class
+was lost while stable, in a real lab of 8 PoPs with 34 Mbit/s each way on four ports of 5 Mbit/s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Move whole sites | Not built. Their calls would leave the primary PoP. |
+| Send each excess packet the other way | Not built. It reorders, and a packet that has reached a full ingress has no other way. |
+| The controller publishes a fraction, and flows spill by hash | Not built. Spilled flows vanish from the demand, so a large one would oscillate. |
+| The ingress spills whole flows, and still counts them as demand | Built. It needs no new message, and a flow returns only once the controller has planned it. |
+
+The edge already had a way to divert a flow, in which the active PoP gets a second copy. That copy now measures the flow.
+
+## Steps
+
+Virtual time, 5 PoPs, 24 flows of 0.5 Mbit/s on four ports cut to 2 Mbit/s. Lost packets of 13,000 while stable:
+
+| Version | Outbound | Inbound |
+| --- | --- | --- |
+| Spill what the route would drop. Always try the destination's other PoP first. (1 seed) | 71 | 646 |
+| Spill down to the planned limit. A full ingress diverts at once. (4 seeds) | 0 | 0 |
+
+The first version left ports at 90% and more, where probes overflowed them. At a full ingress, the other egress's idle route had a high limit,
+so each spilled flow overloaded the same ports again. That caused loss verdicts, and one trace still lost 500 packets a second after 12 s.
+
