@@ -21,7 +21,7 @@ type spill struct {
 }
 
 func (e egressChoice) allowsSpill(packet *classifiedPacket) bool {
-	return e.limits != nil && e.limits.IsCapped() && packet.class.Service == wire.ServiceStandard && e.isWorking()
+	return e.limits != nil && e.limits.MayHaveSurplus() && packet.class.Service == wire.ServiceStandard && e.isWorking()
 }
 
 // spillPacket takes an egress that allowsSpill, and the treatment that the site has given packet.

@@ -60,7 +60,8 @@ type Routes struct {
 	planned   []route.Route
 	states    []*routeState
 	isBulk    bool
-	isCapped  bool
+
+	isCapped, mayHaveSurplus bool
 }
 
 // routeState lasts for as long as consecutive epochs have its segment list.
@@ -94,6 +95,7 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 	}
 	a.routes = &Routes{aggregate: a, planned: planned, states: make([]*routeState, len(planned)), isBulk: isBulk}
 	a.routes.isCapped = !isBulk && planned[0].LimitBps == planned[0].PlannedBps
+	a.routes.mayHaveSurplus = a.routes.isCapped || len(a.getSurplusFlows()) > 0
 	for index, added := range planned {
 		var state *routeState
 		if oldIndex := slices.IndexFunc(previous.planned, func(old route.Route) bool { return old.Segments == added.Segments }); oldIndex >= 0 {
@@ -279,7 +281,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	if a.routes != nil {
 		a.assignSiblingLoads()
 		a.moveExcess(true)
-		a.selectSurplusFlows()
+		a.selectSurplusFlows(now)
 		a.divideRoutes()
 	}
 	return a.demand.RateBps > previous.RateBps*surgeFactor+surgeBps

@@ -13,14 +13,19 @@ import (
 type SurplusFlow struct {
 	flow      *flow
 	spilledAt atomic.Int64
+	// excessAt is when the flow last fitted no route. It is guarded by Aggregate.mutex.
+	excessAt time.Duration
 }
+
+// returnDelay outlasts the changes of limits while a new capacity is being measured.
+const returnDelay = 3 * time.Second
 
 // surplusFlows is immutable.
 type surplusFlows map[flowKey]*SurplusFlow
 
 // FindSurplusFlow returns nil if the flow fits.
 func (r *Routes) FindSurplusFlow(packet Packet) *SurplusFlow {
-	if !r.isCapped {
+	if !r.mayHaveSurplus {
 		return nil
 	}
 	return r.aggregate.getSurplusFlows()[flowKey{tenant: packet.Tenant, label: packet.FlowLabel}]
@@ -28,6 +33,9 @@ func (r *Routes) FindSurplusFlow(packet Packet) *SurplusFlow {
 
 // IsCapped reports whether the controller has found no more capacity for a latency class.
 func (r *Routes) IsCapped() bool { return r.isCapped }
+
+// MayHaveSurplus is false if FindSurplusFlow is certain to return nil.
+func (r *Routes) MayHaveSurplus() bool { return r.mayHaveSurplus }
 
 func (a *Aggregate) getSurplusFlows() surplusFlows {
 	if flows := a.surplus.Load(); flows != nil {
@@ -56,13 +64,12 @@ func (a *Aggregate) listRoutedFlows() []*flow {
 	return slices.DeleteFunc(slices.Clone(a.flows), func(f *flow) bool { return surplus[f.flowKey].IsSpilled() })
 }
 
-// selectSurplusFlows follows moveExcess. A spilled flow returns once it fits a limit. A route over its limit
+// selectSurplusFlows follows moveExcess. A spilled flow returns once it has fitted a limit for returnDelay. A route over its limit
 // gives up its largest flows, and further ones for each that the ingress has been unable to spill.
-func (a *Aggregate) selectSurplusFlows() {
+func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 	const rateNoiseFactor = 1.03
 	r, previous := a.routes, a.getSurplusFlows()
-	if !r.isCapped {
-		a.surplus.Store(nil)
+	if !r.isCapped && len(previous) == 0 {
 		return
 	}
 	next, freedBps := surplusFlows{}, map[*routeState]float64{}
@@ -70,17 +77,21 @@ func (a *Aggregate) selectSurplusFlows() {
 		state, known := f.route.Load(), previous[f.flowKey]
 		switch {
 		case known.IsSpilled():
-			if target := r.selectRoute(f.rateBps, nil); target.getLoadRatio(f.rateBps) <= 1 {
+			target := r.selectRoute(f.rateBps, nil)
+			if target.getLoadRatio(f.rateBps) > 1 {
+				known.excessAt = now
+			}
+			if now-known.excessAt >= returnDelay {
 				f.route.Store(target)
 				target.loadBps += f.rateBps
 			} else {
 				next[f.flowKey] = known
 			}
-		case f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*state.limitBps:
+		case !r.isCapped || f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*state.limitBps:
 		case known != nil:
 			next[f.flowKey] = known
 		default:
-			next[f.flowKey] = &SurplusFlow{flow: f}
+			next[f.flowKey] = &SurplusFlow{flow: f, excessAt: now}
 			freedBps[state] += f.rateBps
 		}
 	}
