@@ -14,15 +14,17 @@ const (
 	pauseInterval = 35 * time.Millisecond
 	// slowHeartbeatInterval applies where no call is at stake.
 	slowHeartbeatInterval = 100 * time.Millisecond
+	// idleHeartbeatInterval applies in a node without any traffic, where heartbeats cause most wake-ups.
+	idleHeartbeatInterval = 500 * time.Millisecond
 	// On a link with a round trip over referenceRoundTrip, the sender of traffic also probes a second
 	// provider. Either kind of failure then has its evidence one round trip sooner than from a check.
 	referenceRoundTrip = 80 * time.Millisecond
 	referenceInterval  = 40 * time.Millisecond
 
 	// expeditedLinger is how long a path counts as carrying expedited traffic after a packet, and
-	// expeditedMemory how long a node does.
-	expeditedLinger = 250 * time.Millisecond
-	expeditedMemory = 10 * time.Second
+	// nodeTrafficMemory how long a node counts as carrying that kind of traffic.
+	expeditedLinger   = 250 * time.Millisecond
+	nodeTrafficMemory = 10 * time.Second
 	// Other traffic is steady once it has gained steadyLead on one packet every steadySpacing.
 	steadySpacing = 25 * time.Millisecond
 	steadyLead    = 150 * time.Millisecond
@@ -52,11 +54,10 @@ func (p *path) carriesSteadyTraffic(now time.Duration) bool { return p.steadyUnt
 // recordTraffic returns the time by which Poll must start heartbeats.
 func (l *Link) recordTraffic(now time.Duration, sent *path, isExpedited bool) time.Duration {
 	hadHeartbeats := sent.carriesExpedited(now)
+	l.monitor.trafficAt.storeCoarsely(now)
 	if l.lastTrafficAt = now; isExpedited {
 		sent.lastExpeditedAt, l.activeAt = now, now
-		if now-l.monitor.expeditedAt.load() > time.Second {
-			l.monitor.expeditedAt.store(now)
-		}
+		l.monitor.expeditedAt.storeCoarsely(now)
 	} else {
 		wasSteady := sent.carriesSteadyTraffic(now)
 		sent.steadyUntil = min(max(sent.steadyUntil, now-steadyLead)+steadySpacing, now+steadyLead)
@@ -75,6 +76,8 @@ func (l *Link) getHeartbeatInterval(now time.Duration, p *path) time.Duration {
 		return pauseInterval
 	case l.heartbeat == PortHeartbeat && l.monitor.HasExpeditedTraffic(now):
 		return portHeartbeatInterval
+	case l.heartbeat != NoHeartbeat && now-l.monitor.trafficAt.load() > nodeTrafficMemory:
+		return idleHeartbeatInterval
 	case l.heartbeat != NoHeartbeat || p.carriesSteadyTraffic(now):
 		return slowHeartbeatInterval
 	}

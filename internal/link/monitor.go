@@ -18,6 +18,7 @@ type Monitor struct {
 
 	pool
 	schedulingDelay peak
+	trafficAt       atomicTime
 	expeditedAt     atomicTime
 	overflowAt      atomicTime
 	alarmCount      atomic.Uint64
@@ -59,6 +60,13 @@ type atomicTime struct{ nanoseconds atomic.Int64 }
 
 func (t *atomicTime) load() time.Duration       { return time.Duration(t.nanoseconds.Load()) }
 func (t *atomicTime) store(value time.Duration) { t.nanoseconds.Store(int64(value)) }
+
+// storeCoarsely keeps workers from writing a shared time for each packet.
+func (t *atomicTime) storeCoarsely(now time.Duration) {
+	if now-t.load() > time.Second {
+		t.store(now)
+	}
+}
 
 // reportFailure notes that a path has delivered nothing since failedBy, unlike another one to the same peer.
 func (m *pool) reportFailure(now, failedBy time.Duration, provider wire.ProviderID, reporter *Link) {
@@ -103,9 +111,9 @@ func (m *pool) confirmPort(now, sentAt time.Duration, provider wire.ProviderID) 
 // IsPortDown reports whether nothing that the node sends on provider arrives.
 func (m *pool) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
 
-// HasExpeditedTraffic reports whether the node has sent any within expeditedMemory.
+// HasExpeditedTraffic reports whether the node has sent any within nodeTrafficMemory.
 func (m *Monitor) HasExpeditedTraffic(now time.Duration) bool {
-	return now-m.expeditedAt.load() < expeditedMemory
+	return now-m.expeditedAt.load() < nodeTrafficMemory
 }
 
 // PortVersion changes when a port fails or recovers. Every link must then be polled.
