@@ -217,3 +217,17 @@ virtual time has no emulator, and there 0.1.0 loses 9 to 29%.
 
 The report dates a lost packet by its send time plus the flow's last delay. After a collapse, that moves earlier losses into later windows, and the script has printed up to 151%.
 It cannot understate the loss from 15 s.
+
+### Does it slow failover again?
+
+Two runs of `scale-outage` on one machine were invalid and broke the recovery promise, with voice gaps of 7.7 and 2.2 s after a provider outage. The host withheld 3.5 and 0.2 cores on average.
+I suspected the longer overload, and then page faults in huge pages. With 46 PoPs on 8 cores, an outage caused no rise in CPU time, and runs without huge pages were no better.
+The first 22 s of the scenario, with those two seeds and a third, then alternated on an otherwise idle machine:
+
+| Voice gap at p99 in the first outage | Before this round | After |
+| --- | --- | --- |
+| Seed 905 | 255 ms, and a stretch violation | 192 ms |
+| Seed 901 | 209 ms | 420 ms |
+| Seed 910 | 552 ms, and a collapse in the third outage | 301 ms |
+
+All three new runs were valid and kept every promise. That shows no regression, but the cause of the two failures is not proven. The scenario takes 25 of 32 virtual cores, and has little margin.

@@ -211,3 +211,22 @@ Giving up every safety margin at once still leaves a p99 of 201 ms, so on late n
 packets for 80 ms hides the packets of the 80 ms before it from the next failed hop. Only a copy made by a transit PoP could
 fill that gap, by sending on two providers or by sending again after the verdict. A transit PoP cannot number a copy, because the
 header is authenticated end to end, so the same copy would cross a hop twice. Neither was built.
+
+### Four more designs
+
+Virtual time: 16 PoPs, 100 sites, 160 voice flows over two seeds, on late nodes. With so few affected flows, the figures are maxima, in ms.
+
+| Design | Provider | Transit PoP | Home PoP | Flows moved, hedged without a fault | Datagrams/s |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 240 | 429 | 410 | 0, 2 | 27,700 |
+| Traffic between PoPs changes provider when a check starts. That bounds the gain of a second copy. | 220 | 409 | 410 | 74, 2 | 27,700 |
+| Reference probes on short links too | 220 | 429 | 410 | 0, 2 | 29,600 |
+| A peer is unresponsive after 20 ms on every link, without an allowance for stalls | 240 | 369 | 360 | 0, 73 | 28,100 |
+| Fast acknowledgements wait 5 ms, not 20 | 169 | 389 | 410 | 0, 2 | 31,300 |
+| All four | 169 | 369 | 350 | 86, 134 | 34,500 |
+
+The fifth row looked like a gain of 70 ms, so I repeated it with three sets of eight new seeds. The p99 of a provider outage went from 210, 230 and 230 ms to 183, 239 and
+203 ms on late nodes, and from 143, 140 and 127 ms to 121, 123 and 123 ms on punctual ones. That is the 15 ms that it takes out of the timeout, for 14 to 21% more datagrams, because
+acknowledgements no longer share the call's reverse packets. It would not reach 150 ms on late nodes, and it makes them later. None of the four was kept.
+
+So the target of 150 ms holds for nodes that run on time, and not in a lab where each hop waits up to 10 ms to wake. For a dead PoP, even hedging half of all calls without a fault gains only 60 ms.
