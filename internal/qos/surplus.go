@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"vasterline.dev/vasterline/internal/route"
 )
 
 // SurplusFlow is a flow that does not fit the routes of its aggregate, for which the controller has found
@@ -72,13 +74,17 @@ func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 	if !r.isCapped && len(previous) == 0 {
 		return
 	}
+	maxRatio := 1.0
+	if r.isCapped { // As for bulk on a measured capacity. Otherwise load tests overflow the link.
+		maxRatio -= route.MeasuredCapacitySlack / route.TargetUtilization
+	}
 	next, freedBps := surplusFlows{}, map[*routeState]float64{}
 	for _, f := range slices.SortedStableFunc(slices.Values(a.flows), func(x, y *flow) int { return cmp.Compare(y.rateBps, x.rateBps) }) {
 		state, known := f.route.Load(), previous[f.flowKey]
 		switch {
 		case known.IsSpilled():
 			target := r.selectRoute(f.rateBps, nil)
-			if target.getLoadRatio(f.rateBps) > 1 {
+			if target.getLoadRatio(f.rateBps) > maxRatio {
 				known.excessAt = now
 			}
 			if now-known.excessAt >= returnDelay {
@@ -87,7 +93,7 @@ func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 			} else {
 				next[f.flowKey] = known
 			}
-		case !r.isCapped || f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*state.limitBps:
+		case !r.isCapped || f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*maxRatio*state.limitBps:
 		case known != nil:
 			next[f.flowKey] = known
 		default:
