@@ -79,3 +79,9 @@ move afterwards. Waiting longer would break the stretch promise after a change t
 
 A queue that delays *every* datagram for over 2 s is published as delay, path by path. The host's own calls may then move to
 the paths that are last: with real nodes, 48 demands made 11 to 34 moves in 20 s, as before.
+
+## A rare failure of the test
+
+`TestRegionsWithLateHosts` failed in 1 of 56 runs, exactly at its bound on the mean length of routes after the repair. That mean is about 0.04 PoPs higher than
+before the cut, and the bound is 0.25. In two traced runs that passed, the routes between the two cut regions were direct again within 3 s, and most
+longer ones ended at a late host. The test is unchanged.

@@ -362,10 +362,10 @@ The tail remains. In traces, such a port has no proven path that is still tested
 | A quarter of the node's rate is kept for measurements. A link with a clean path goes last. | 0.7 | 2.6 | 3.9 | 0 |
 | Probes in flight aim at −3 too | 0.7 | 2.2 | 4.1 | 0 |
 | A path whose burst is refused still gets those probes | 0.6 | 1.3 | 3.3 | 0 |
+| −3 only after a related path has recovered | 1.1 | 1.8 | 4.6 | 0 |
 
 The first step assumed that the edge's grant was the limit. It was the PoP's own rate: the checks of 50 calls left 1.7 s of debt, and no test ran
-for 3 s. In the last step, a path had waited at the lowest priority, because it never learned that the prior had changed.
-The lower threshold has a cost in principle: loss that falls from 20% to 3% first looks repaired. With a constant 3%, edges changed PoP
-15 times in 6 runs, against 38 before.
+for 3 s. Later a path waited at the lowest priority, because it never learned that the prior had changed.
 
-An edge without calls can still take over 5 s to return, which breaks no promise.
+The last step gives some speed back. On a line with a constant 8% loss, the edge had changed PoP needlessly in 15 of 30 runs, because a path that waited
+for its turn expired. Without that expiry it was 1 of 30, where a path reached −3 by chance, and with the last step none.

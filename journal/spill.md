@@ -29,3 +29,21 @@ Virtual time, 5 PoPs, 24 flows of 0.5 Mbit/s on four ports cut to 2 Mbit/s. Lost
 The first version left ports at 90% and more, where probes overflowed them. At a full ingress, the other egress's idle route had a high limit,
 so each spilled flow overloaded the same ports again. That caused loss verdicts, and one trace still lost 500 packets a second after 12 s.
 
+More runs found two more causes. These are the runs that lost over 1% while stable:
+
+| Version, cumulative | Ports of 2 Mbit/s | Of 8 Mbit/s | Of 8 Mbit/s, with 2 members |
+| --- | --- | --- | --- |
+| As above | 1 of 40 | 1 of 8 | 3 of 8 |
+| A flow returns only after it has fitted for 3 s | 0 of 60 | 3 of 16 | 3 of 16 |
+| Routes keep the slack that bulk has on a measured capacity | 0 of 64 | 0 of 16 | 2 of 16 |
+
+The planner briefly raises limits while it sees degraded paths, and flows that returned at once overloaded the ports again. Without slack, traffic
+kept shifting from one port to another, probably because load tests overflowed the first.
+
+Three real runs of the final version each lost under 0.001% of the class.
+
+## What is left
+
+- With members, the capacity estimates were far off in the two traced failures. In one, a port of 8 Mbit/s was measured at 1.7, and then as uncut.
+- In one of those real runs, calls were on a slower provider 5 s after the cut. It was not traced.
+- A pair with one flow over its limit leaves that limit unused, so the other PoP must have capacity for more than the excess.
