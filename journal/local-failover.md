@@ -117,3 +117,7 @@ PoP as the second copy, and took the second copy's slower route. Only copies tha
 
 These changes shifted the timing of a member test, which then failed every time: route probes through a transit PoP stayed sealed for a dead member,
 because only packets caused a notice.
+
+The test's loss first hit the whole provider, and it failed in 3 of 15 runs on one lost packet of 56, between sites without that PoP. It now hits only
+that PoP's paths, and still fails without the change. The likely cause is that a flow of 2 packets a second gives its access link too few samples: 60 such flows lost up to 0.44% while
+stable in 8 runs, and nothing when the loss spared the access links. A run with under about 100 stable packets in a class can therefore exceed the 1% limit.
