@@ -160,3 +160,6 @@ only provider left had a round trip of 460 ms. Traffic other than calls now leav
 | After | 66 | 1, while a test suite loaded the same machine | 0 |
 
 The three traced runs that were worst had outages of 2 to 2.6 s. One untraced run had 7.9 s, which this cause does not explain.
+
+Once the [emulator kept up](congestion-collapse.md#third-round-the-queue-was-in-the-emulator), two runs of `scale-cables` took 20 and 21 cores and kept every promise. Six of their eight cuts had a voice p99 under 600 ms, and
+the others 637 and 714 ms. The first of those flows had a round trip of 331 ms, which its notice and the detour must cover. No further design was tried.

@@ -231,3 +231,5 @@ The first 22 s of the scenario, with those two seeds and a third, then alternate
 | Seed 910 | 552 ms, and a collapse in the third outage | 301 ms |
 
 All three new runs were valid and kept every promise. That shows no regression, but the cause of the two failures is not proven. The scenario takes 25 of 32 virtual cores, and has little margin.
+
+A later valid run on the first machine, while the host withheld 1.3 cores, had a p99 of 900 ms and 15 stretch violations. The same build and seed then gave 191 ms without huge pages and 179 ms with them.
