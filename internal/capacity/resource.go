@@ -182,7 +182,7 @@ func (r *resource) isInDoubt(now time.Duration) bool {
 // the limited load would end the doubt, and the excess would return. The load of several parts also
 // rises faster than their tests follow.
 func (r *resource) getTestedLoad(now time.Duration, loadBps float64) float64 {
-	if (r.isInDoubt(now) || r.hasForeignLoad()) && r.isNearlyFull(loadBps) {
+	if (r.isInDoubt(now) || r.estimate.getSmallCutSlack(now) > 0 || r.hasForeignLoad()) && r.isNearlyFull(loadBps) {
 		return max(loadBps, r.getPlannedLoad())
 	}
 	return loadBps
