@@ -211,12 +211,21 @@ func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
 		state := &received.inbound
-		if feedback := state.describePeak(state.takePeak(now)); feedback.PathKbps+feedback.OutboundPortKbps > 0 {
+		peak := state.takePeak(now)
+		feedback := state.describePeak(peak)
+		if feedback.PathKbps+feedback.OutboundPortKbps > 0 && (feedback.Kind == wire.FeedbackOverflow || !p.explainsPeak(peak)) {
 			output.addFeedback(received, feedback)
 		}
 		state.isDelayed = state.needsCheck()
 		return !state.isDelayed
 	})
+}
+
+// explainsPeak reports whether the port ran at its measured capacity during peak. An idle peer may send no
+// datagram that shows the queue to be there.
+func (p *inboundPort) explainsPeak(peak delayPeak) bool {
+	sum, duration := p.arrivals.selectBins(peak[0].start, peak[0].end).sumBins()
+	return p.estimate.isReduced() && computeRate(sum.wireBytes, duration) > p.getCapacity()*fullUtilization
 }
 
 // describePeak gives the rates of the path and of the sender's port, if their bytes show a queue. It
