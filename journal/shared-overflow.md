@@ -1,5 +1,7 @@
 # Measuring a cut that several members share
 
+[Summed bounds](delivered-rate.md) have since replaced the discounts.
+
 ## Problem
 
 [The first design](shared-capacity.md) let one member measure a shared link. In `TestRandomCapacityCutsWithMembers`, 36 of 96 cuts had a stable
