@@ -46,6 +46,11 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
 			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
+			if sender.members.GetView().IsStandby(sender.memberIndex) { // Its failure was not one of its PoP.
+				for _, uplink := range sender.peers.ListPeers() {
+					uplink.ForgetFailures()
+				}
+			}
 			sender.statusAt, sender.view, r.takeover.updateAt = r.Now(), status.Edges, 0
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
 			sender.peers.RankPeers()

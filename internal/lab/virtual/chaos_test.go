@@ -100,6 +100,18 @@ events:
 	}
 }
 
+func TestFailureOfAMemberIsNoFirstFailureOfAnUplink(t *testing.T) {
+	playScenarioText(t, `
+duration: 24s
+underlay: {pops: 4, members: {lhr: 2}}
+sites: {count: 16}
+traffic: [{class: voice, flows: 12, to: lhr, packets_per_second: 10, bidirectional: true}]
+events:
+- {at: 1s, for: 2s, action: kill, pop: lhr, member: 0}
+- {at: 12s, action: drain, pop: lhr, member: 1}
+- {at: 14s, for: 2s, action: set_uplink, pop: lhr, down: true}`)
+}
+
 // Without calls, an edge's rate grant is too small to test the size on all of its paths at once.
 func TestLargePacketsWithoutCallsSurviveASmallAccessMTU(t *testing.T) {
 	playScenarioText(t, `
