@@ -415,3 +415,44 @@ Virtual time repeats that in 8 of 48 runs.
 
 The run with faults of machines, disks and networks lost none of 11,336 acknowledged writes, and no packet was misdelivered, changed or duplicated. **It failed** with 149 `slow_recovery` and 6
 `broken_stream`, none of them a call. For minutes the hosts delayed packets by 50 to 240 ms several times a second. The estimate then fell below the rate of a site's calls, and its other classes stopped for up to 15.7 s.
+
+`e477b33` fixes that. A directed fault repeats it: the link that 16 edges share alternates between 10 and 60 Mbit/s for 40 s, and drops nothing. It cost 29,475 packets and 77 `slow_recovery` at `a37baaf`, and no packet
+at `e477b33`. The receive buffers had left the huge pages by then, and two returns of a PoP delayed no call by 50 ms in their first 4 s. The rolling restart of that run **lost 3 bulk packets** at their
+utilization limit, on a member with 2 cores whose bulk was 200 ms late.
+
+## Full size on 102 machines
+
+This is the earlier topology at `ef48670`, with a second member at the six busiest PoPs. No host was chosen or replaced. One PoP host had 43 to 46% steal time in both runs, and another about as much for 15 s.
+**Both runs had violations.** No write of 6,454 was lost, and none of 24.2 million packets was misdelivered, changed or duplicated. 329,000 sampled route headers had no loop or changed list, and no gap reached 1 s.
+
+| Fault | Voice gap p50 / p99 / max, ms | Trading packets lost |
+| --- | --- | --- |
+| None | 78 / 275 / 449, in 189 of 1,200 calls | 0 |
+| Provider down. The leader knows after 0.81 s and 3 epochs; 99% of PoPs have reported that epoch after 1.22 s. | 103 / 267 / 325 | 0 |
+| Both members of the busiest PoP are killed | 128 / 215 / 300 | 49 |
+| One member of the next is killed | 95 / 327 / 372 | 0 |
+| A member's machine is destroyed | 67 / 236 / 239 | 0 |
+| Power loss on all replicas, and meanwhile the host of 2 PoPs is destroyed | 93 / 357 / 359 | 102 |
+| Two regions are partitioned. Calls already took the third; bulk stopped for up to 667 ms. | No loss | 0 |
+
+| Cores, idle / loaded | Largest RSS |
+| --- | --- |
+| A PoP: 0.07 / 0.32 | 146 MB |
+| The leader: 0.47 / 1.26 | 515 MB |
+| All 9,000 edges: 5.1 / 18.9 | 38 MB |
+
+This misses 150 ms for a provider, 250 ms for a member in one of two failures, 1 s for the rollout, and 5% of a core for an idle PoP. The twelve longest gaps of the provider's outage had an end on the late host. A call to
+a failed member loses a round trip, which is up to 170 ms here. The leader's RSS has doubled since `5dea32c`; that is not traced.
+
+| Violation | Cause |
+| --- | --- |
+| 230 `lost_packet` of default and bulk | Nearly all had an end on the late host. Its delay looks like a queue, so the line's estimate and the utilization limit drop packets. On the other such host, a site lost a third of its bulk for 10 s. Not fixed. |
+| 6 `lost_packet` of voice | Both members of a PoP returned together, as above. Not fixed. |
+| 3 `stretch` of 1,788 | One pair of PoPs, at 2.3 to 2.7 ms against a best route of 1.2 ms. Not traced. |
+
+I lost the second run's log of fault times. Its three faults of the data plane began 1.5 s after their planned times, so all its events are shifted by that. With the planned times, the power loss has 19 `answer_without_majority`.
+
+## The soak with members and two uplinks
+
+At `5b82d09` every promise held, with 357,168 writes. The soak still failed, on one sample of 595 goroutines that met the resumption of a paused leader. The samples beside it had 166 and 180, and the
+first third had the same burst. A peak now needs two consecutive samples, and the slack fell from 50 goroutines to 10. Those samples then pass, and fail with a leak of one goroutine every 3 s added.
