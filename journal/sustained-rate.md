@@ -65,7 +65,7 @@ so a tenant's 30 sites invalidated 270. Another 3% was every flow choosing its e
 
 ## One TCP stream
 
-`make bench-peers` needs `nebula`, which our image lacks. That is the likely cause of its earlier failure. With a benchmark that ran, the stream reached 4,608 to 4,924 Mbit/s against 6,340 to 6,664 with 0.1.0.
+`make bench-peers` needs `nebula` and `iperf3`, which a fresh machine lacks. With them it ran, and the stream reached 4,608 to 4,924 Mbit/s against 6,340 to 6,664 with 0.1.0.
 The guesses were the egress's ordered step and loss. No step was over 53% busy, and nothing was retransmitted. **The stream's short messages made workers busy**, so they held
 packets and counted their cores as taken. Messages from the last two senders no longer count.
 
@@ -107,5 +107,10 @@ The kernel is 40%, so AF_XDP and io_uring stay unbuilt.
 | Profile-guided builds | They sustained 1,472, 1,472 and 1,500 against 1,143, 1,334 and 1,472. The ranges touch, and a cold build takes 200 more CPU-seconds. |
 | Steering by load | It needs the same fence across workers. |
 
-On 16 cores the PoP forwarded 3.1 million packets a second, which is all that the generator offers. The search ends earlier: in the 150 ms after the step from idle,
+The gain over 0.1.0 depends on the machine and the seed: 1,143 to 1,472 against 736 to 850 on one, and 1.5 times in the final series.
+
+The chain of `bench/peers` lost 10 to 15% per CPU-second on small packets. In its profile, the PoPs' record handlers took 36% more than in 0.1.0, and the egress
+twice as much: it now checks policy, counts usage and chooses an uplink. Decoding in place did not close that gap, and the ingress does not use it yet.
+
+On 16 cores the PoP forwarded 3.1 million packets a second when offered that many. The search ends earlier: in the 150 ms after the step from idle,
 single workers fall 30 to 60 ms behind, and that is over 1% of a trial. We suspect those that receive the heaviest flows. Worker 0 also lags by 13 to 50 ms about once a trial, for a reason not found.
