@@ -97,3 +97,10 @@ needed the rest. With 55 s the run passes.
 
 Hedge tags became [sequence tags](packet-replication.md). Other classes no longer wait for the verdict, and a last PoP that works one way
 now sends to both PoPs of a destination ([local-failover.md](local-failover.md#fault-and-doubt)).
+
+## Bursts of loss
+
+`TestDisturbancesMoveNoCall/bursts` began to fail in about one run of eight, after an unrelated change had shifted the random stream. A burst had silenced the path
+of a call for 60 ms, and the one reference probe in that time was lost too. Waiting longer would help little, because a burst takes the next probe three times in four.
+Requiring a third provider would cost a real failure the round trip of a check. So after a burst, a link requires three and also sends reference probes on two.
+With 0.5% loss in bursts of 4, calls were hedged in 3 of 96 runs before, and in none after. The cost is 25 more probes a second on each long link with calls.

@@ -100,6 +100,15 @@ func (l *Link) planReferenceProbe(now time.Duration, current *path, interval tim
 	if reference == current || reference.delay.roundTrip < referenceRoundTrip {
 		return
 	}
+	if l.hasBurstyLoss(now) { // See getRequiredOverdueCount.
+		for _, other := range l.paths {
+			if other != current && other != reference && l.delivers(other) {
+				l.planHeartbeat(now, other, other.lastFastRequestAt, interval, actions)
+				l.planHeartbeat(now, reference, reference.lastFastRequestAt, interval, actions)
+				return
+			}
+		}
+	}
 	// Requests on any other provider serve as well.
 	for _, other := range l.paths {
 		if other == reference || other != current && l.delivers(other) {

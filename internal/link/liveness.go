@@ -197,7 +197,7 @@ func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
 			overdueAt, overdueCount = min(overdueAt, l.getDeadline(expected)), overdueCount+1
 		}
 	}
-	if l.check.isUnanswered = overdueCount >= min(aliveCount, 2); !l.check.isUnanswered {
+	if l.check.isUnanswered = overdueCount >= min(aliveCount, l.getRequiredOverdueCount(now)); !l.check.isUnanswered {
 		return Never
 	}
 	timeouts := accessTimeouts
@@ -260,6 +260,15 @@ func (l *Link) detectBurst(now time.Duration, p *path, samples lossSamples) {
 
 func (l *Link) hasBurstyLoss(now time.Duration) bool {
 	return now-l.getBurstTime().load() < burstMemory
+}
+
+// getRequiredOverdueCount returns how many providers must be overdue before the peer is in doubt. A burst
+// silences one for long enough that a single lost probe on another would otherwise do.
+func (l *Link) getRequiredOverdueCount(now time.Duration) int {
+	if l.hasBurstyLoss(now) {
+		return 3
+	}
+	return 2
 }
 
 // getConfirmationTime returns when a path that is down can no longer be a false alarm.
