@@ -84,4 +84,7 @@ the paths that are last: with real nodes, 48 demands made 11 to 34 moves in 20 s
 
 `TestRegionsWithLateHosts` failed in 1 of 56 runs, exactly at its bound on the mean length of routes after the repair. That mean is about 0.04 PoPs higher than
 before the cut, and the bound is 0.25. In two traced runs that passed, the routes between the two cut regions were direct again within 3 s, and most
-longer ones ended at a late host. The test is unchanged.
+longer ones ended at a late host.
+
+Later 4 of 56 failed, with routes of five PoPs where three would do. A replacement may be 2% slower than the best route, but had to be within 1% of the detour, and it left out only
+one run of transit PoPs. With 2% for both, and every such run left out, none of 60 failed, and the worst excess fell from 0.42 to 0.17 PoPs. The two changes were not measured alone. The test is unchanged.

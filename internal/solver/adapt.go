@@ -41,10 +41,10 @@ func (s *searcher) isObsoleteDetour(class Class, p *pair, list *hopList) bool {
 		return false
 	}
 	replacement := s.adaptRoute(class, p.shortest, p.newQuery(0, 0))
-	return replacement.hopCount < list.hopCount && tieTolerance.accepts(s.computeCost(&replacement), s.computeCost(list))
+	return replacement.hopCount < list.hopCount && adoptionTolerance.accepts(s.computeCost(&replacement), s.computeCost(list))
 }
 
-// bypassTransit leaves out the longest run of transit PoPs that gains almost nothing. Among many
+// bypassTransit leaves out the runs of transit PoPs that gain almost nothing, longest first. Among many
 // nearly equal routes, all pairs would otherwise crowd through the PoP that is marginally faster.
 func (s *searcher) bypassTransit(list hopList, q query, bestCost cost) hopList {
 	for skipCount := int(list.hopCount) - 1; skipCount > 0; skipCount-- {
@@ -62,7 +62,7 @@ func (s *searcher) bypassTransit(list hopList, q query, bestCost cost) hopList {
 				}
 			}
 			if adoptionTolerance.accepts(s.computeCost(&shorter), bestCost) {
-				return shorter
+				return s.bypassTransit(shorter, q, bestCost)
 			}
 		}
 	}
