@@ -122,6 +122,17 @@ traffic: [{class: default, pairs: uniform, flows: 24, packets_per_second: 10, pa
 events: [{at: 1.5s, action: set_access, pop: iad, mtu: 1300}]`)
 }
 
+func TestLargePacketsSurviveASmallUplinkMTUWithoutAcknowledgements(t *testing.T) {
+	playScenarioText(t, `
+duration: 9s
+underlay: {pops: 3, members: {iad: 2}}
+sites: {count: 12}
+traffic: [{class: default, from: iad, to: sin, flows: 8, packets_per_second: 10, packet_bytes: 1400}]
+events:
+- {at: 1s, action: set_uplink, pop: iad, one_way: true, down: true}
+- {at: 1.5s, action: set_uplink, pop: iad, mtu: 1300}`)
+}
+
 // The other members still reach the failed one over the LAN, so none of them reports it.
 func TestRouteProbesLeaveAMemberThatCarriesNoPackets(t *testing.T) {
 	playScenarioText(t, `
