@@ -456,3 +456,22 @@ I lost the second run's log of fault times. Its three faults of the data plane b
 
 At `5b82d09` every promise held, with 357,168 writes. The soak still failed, on one sample of 595 goroutines that met the resumption of a paused leader. The samples beside it had 166 and 180, and the
 first third had the same burst. A peak now needs two consecutive samples, and the slack fell from 50 goroutines to 10. Those samples then pass, and fail with a leak of one goroutine every 3 s added.
+
+A second hour at `e477b33` passed, still under the old rule, with 357,149 writes.
+
+## Last pass on 19 machines
+
+This is `8af58ab`. **The faults of replicas, disks, partitions and clocks were not repeated**, so their only run on these machines is the failed one of the second pass.
+
+| Case | Result |
+| --- | --- |
+| A member dies, 4 times, or is destroyed | Gaps of 128 to 146 ms; trading loses nothing |
+| A join, a rolling restart, edges in turn, the alternating link | No loss |
+| One of two uplinks drops everything, 4 times | 42 to 70 ms; trading loses nothing |
+| The active edge dies or loses power, 5 times | 250 to 331 ms |
+| The primary site dies, twice | 816 and 829 ms |
+| A deny rule on PoPs without a controller | In force after 0.1 s |
+| 16 TCP streams on two lines of 20 Mbit/s | 2.0 times their rate on one, in each direction |
+| A call beside a download on such a line: p50 / p99 round trip | Declared: 53.4 / 59.5 ms at 16.7 Mbit/s. Not declared: 53.7 / 65.1 ms at 17.0 Mbit/s. Alone: 57.2 / 61.4 ms, so these hosts cannot resolve 5 ms. |
+| 8% loss each way | 7 of 2,000 round trips lost |
+| A PoP returns, twice | No delay of 50 ms in the first 10 s. **The PoP of four members lost 35 packets**, 13 of them trading, as in the second pass. |
