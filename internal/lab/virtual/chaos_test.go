@@ -133,6 +133,15 @@ events:
 - {at: 1.5s, action: set_uplink, pop: iad, mtu: 1300}`)
 }
 
+func TestBothCopiesFromASiteThatOnlySendsTakeTheBestRoute(t *testing.T) {
+	playScenarioText(t, `
+duration: 8s
+underlay: {pops: 7}
+sites: {count: 14, tenants: 1}
+traffic: [{class: trading, pairs: all_pops, packets_per_second: 10}]
+events: [{at: 1s, action: set_uplink, pop: gru, one_way: true, down: true}]`)
+}
+
 // The other members still reach the failed one over the LAN, so none of them reports it.
 func TestRouteProbesLeaveAMemberThatCarriesNoPackets(t *testing.T) {
 	playScenarioText(t, `
