@@ -61,3 +61,30 @@ With that and [a faster emulator](congestion-collapse.md), two uplinks passed, b
 - The lab gave each member the priority and the threads of its whole PoP. They now divide them.
 
 The busiest second of the return then left 4.6 cores idle, against 9 at rest.
+
+The whole two-minute scenario with members still did not pass. Its two later runs were invalid: one host withheld 4 cores, and on the other the emulator was 54 ms late at p99, and flows
+stopped for up to 5.4 s. The plain scenario takes about 23 of the 32 cores, and members add 1.5 to 2. The plain one and that with two uplinks passed on the second host.
+
+## Further random scenarios
+
+| Seeds | Commit | Passed | Failures |
+| --- | --- | --- | --- |
+| 8101 to 8150 | 802b836 | 48 | 8114, 8128 |
+| 8151 to 8200 | Just before 6e2e0a3 | 44, and 1 invalid | 8159, 8163, 8178, 8182, 8186 |
+| 8201 to 8225, without 8222 | f8738db | All 24 | |
+| 8301 to 8350 | 49e4cf5 | 45, and 2 invalid | 8315, 8340, 8346 |
+| 8401 to 8500 | 161e8e8 | 91 | 8415, 8422, 8441, 8450, 8452, 8463, 8476, 8482, 8494 |
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 8114 | A line worked only outbound, and the primary PoP restarted. No handshake can finish then. | An edge that hears from neither PoP sends to both. |
+| 8441, 8463, probably 8422 | That second copy took the slower route of a two-copy class, although it could be the faster copy. | It takes the best route. |
+| 8159 | A paused PoP noticed a peer's restart 12 s late, so the hold-down after the next failure outlasted the minute. | A restart dates from the last acknowledgement. |
+| 8315 | Edges kept a member's flaps, which PoPs had forgotten. | They forget them too. |
+| 8346 | A line with a small MTU lost its inbound direction before every path had been tested. I first blamed the line's rate estimate. | A path that is down gets small datagrams: 3 of 3 runs of that round failed before, and 0 of 30 after, of which 11 were invalid. |
+| 8178 | The checker judged a second copy, although the first was delivered locally. | The checker was corrected. |
+| 8186 | A change was acknowledged by a leader that was cut off at once. In a repeat, the next election ended 1.7 s after the partition, and PoPs followed 0.3 s later. | None. Waiting for a PoP before each acknowledgement would slow every write, and the checker stays strict. |
+| 8340, and the other six of the last batch | Not traced. 8340 broke no promise in six repeats. | |
+
+The tests in virtual time are not deterministic either. At 80210c2, 3 of 20 runs of the whole package failed, each in another test: a second at 85.2% in `TestRandomCapacityCuts`,
+79.5% against a floor of 80% in `TestLimitHoldsAfterAFailoverWithoutTheController`, and a call on a lossy path in `TestFurtherFaultsOfALastPoPThatWorksOneWay`, whose two loss cases then passed 60 times each.
