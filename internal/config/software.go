@@ -16,6 +16,9 @@ import (
 // on the size of the state, and the removal of expired tokens.
 const secondReleaseRules = 2
 
+// thirdReleaseRules is the rules version of 0.3.0.
+const thirdReleaseRules = 3
+
 // Inventory returns the recorded software of the nodes. It is nil until every replica has left version 0.1.0.
 func (s *State) Inventory() *statev1.Inventory { return s.inventory }
 

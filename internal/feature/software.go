@@ -10,10 +10,10 @@ import (
 
 const (
 	// Version names the release and its packages.
-	Version = "0.2.0"
+	Version = "0.3.0"
 	// RulesVersion rises with each release in which an existing command has another result, for example
 	// through stricter validation. A cluster adopts it once every replica reports it.
-	RulesVersion = 2
+	RulesVersion = 3
 )
 
 var versionPattern = regexp.MustCompile(`^[0-9A-Za-z.+~-]{1,64}$`)
