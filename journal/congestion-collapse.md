@@ -233,3 +233,20 @@ The first 22 s of the scenario, with those two seeds and a third, then alternate
 All three new runs were valid and kept every promise. That shows no regression, but the cause of the two failures is not proven. The scenario takes 25 of 32 virtual cores, and has little margin.
 
 A later valid run on the first machine, while the host withheld 1.3 cores, had a p99 of 900 ms and 15 stretch violations. The same build and seed then gave 191 ms without huge pages and 179 ms with them.
+
+## The test's margin
+
+`TestBackboneRecoversFromCPUStarvation` failed once. It then passed 140 repeats, with its last loss 1.8 s after the starvation, so that failure itself was never traced. But 5 of 32 seeds failed, and a
+log of one showed two causes. A PoP's turns took 2 s each, and each counted as one stall of 400 ms, so the PoPs became overloaded only 1 to 2 s *after* the starvation.
+Heartbeats and their answers then took much of the rate that was left, although an overload adds 255 ms to every timeout.
+
+| Change | Last lost voice packet in four seeds, s after the starvation |
+| --- | --- |
+| None | 1.8, 2.7, 3.8, 3.4 |
+| A stall counts fully if the node had a backlog before it | 1.0, 2.1, 2.0, 2.7 |
+| Heartbeats every 500 ms in an overload | 1.5, 2.6, 2.5, 2.8 |
+| **Both** | 0.9, 1.6, 1.3, 2.0 |
+| Edges retry a PoP that is down half as often | 1.1, 2.9, 6.3, 5.2 |
+
+I had expected most from the last, because those retries are two thirds of what a starved PoP receives. Over 32 seeds, the median went from 1.9 to 0.8 s and the maximum from 5.0 to 2.7 s.
+That seed would still fail the test, which counts the packets sent from 2.4 s.

@@ -1,5 +1,7 @@
 # Holding a link in doubt to what it has delivered
 
+[A limit that follows the bound](bound-limit.md) has since replaced the states of doubt.
+
 ## Problem
 
 With [slack](capacity-slack.md) and [summed overflows](shared-overflow.md), 34 of 384 random cuts of shared links, and 5 of 400 cuts of one machine's

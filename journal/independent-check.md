@@ -475,3 +475,118 @@ This is `8af58ab`. **The faults of replicas, disks, partitions and clocks were n
 | A call beside a download on such a line: p50 / p99 round trip | Declared: 53.4 / 59.5 ms at 16.7 Mbit/s. Not declared: 53.7 / 65.1 ms at 17.0 Mbit/s. Alone: 57.2 / 61.4 ms, so these hosts cannot resolve 5 ms. |
 | 8% loss each way | 7 of 2,000 round trips lost |
 | A PoP returns, twice | No delay of 50 ms in the first 10 s. **The PoP of four members lost 35 packets**, 13 of them trading, as in the second pass. |
+
+## After receipts and handovers
+
+Writes now wait for a PoP's receipt, and drains and site moves for the planner's reservations. The 19 hosts had round trips of 50 ms between east and west, and 20 and 40 ms from
+the replicas to each. Partitions were firewall rules in the underlay namespace.
+
+### Every edge deadlocked (fixed)
+
+At `19c6e04` **all 38 edges stopped for good**, each 3 s after one of its PoPs or members failed. `ab35073` had added a read lock to the setting of a socket's buffer, which `Rebind` calls under the
+write lock. A goroutine dump showed it. The lab's edges never change ports, so no scenario could. `6f247ab` fixes it.
+
+That run also skipped the faults of the leader, because a power loss had emptied the check's own unsynced profile. Both schedules below then passed at `fa4c7f6` with that lock removed.
+In the first, the members of one PoP dropped 810 bulk packets at their utilization limit without a fault, on paths that were 11% full, while hosts were 100 to 200 ms late. That is not traced.
+
+### Faults of replicas, disks, partitions and clocks
+
+At `3f69dbf` there was **no violation** in 22,968 acknowledged writes, 109,984 reads and 4.2 million packets.
+
+| Fault | Longest time without a write, s | Longest voice gap with loss, ms |
+| --- | --- | --- |
+| Power loss on each replica in turn | 0.6 | No loss |
+| Power loss on all replicas for 13.4 s, and meanwhile on a PoP | 14.1 | 161 |
+| The leader's disk is emptied, rolled back or full | 0.6 | No loss |
+| All disks at 20 operations a second | 0.6 | No loss |
+| The leader receives nothing; a replica sends no UDP; two replicas are partitioned | 1.6; 2.0; 1.8 | No loss |
+| The leader is paused | 0.9 | No loss |
+| A member is paused; a PoP is paused; it cannot send to PoPs | Under 0.2 | 125; 136; 151 |
+| Members are partitioned; the clocks of 7 hosts step by a day | Under 0.2 | No loss |
+| A provider fails | Under 0.2 | 79 |
+| Six site moves; the drain and restart of a PoP | 0.25 | No loss in any class |
+
+Eight writers each pause for 50 ms between writes, so these rates measure latency and not capacity. The run before receipts had 62 a second at 66 ms, on other hosts and delays.
+
+| Writes | A second | p50 / maximum, ms |
+| --- | --- | --- |
+| No fault | 89 | 39 / 100 |
+| No PoP is reachable | 90, after one pause of 1.3 s | 21 / 1,314 |
+| The replicas do not hear the two nearest PoPs | 61 | 58 / 686 |
+| Only the leader hears no PoP | **17** | 180 / 1,343 |
+| During site moves | 82 | 41 / 278 |
+
+### Members and site moves
+
+Also at `3f69dbf`. **This run failed**, on one site move.
+
+| Case | Result |
+| --- | --- |
+| Each of 4 members is drained and restarted; so is a single PoP | No loss in any class |
+| A member dies, twice, or its machine is destroyed | Gaps of 141 and 150 ms; trading loses nothing |
+| A PoP dies, twice, or its machine is destroyed | 138 and 152 ms |
+| A PoP returns, once with all 4 members together | No loss, and no delay of 50 ms |
+| A deny rule is acknowledged 0.23 s before all replicas are cut off | In force within 0.1 s |
+| Six site moves | **One lost 94 packets** of all classes to the site, in 290 ms |
+
+My script logged the deny rule at its acknowledgement, but the checker expects its request. With that time, 80 ms earlier, the same records lose their 16 `slow_recovery`.
+
+The site had returned to PoPs that it had left three minutes before. An edge discards the session with a previous PoP after 40 s without notice, and that PoP still graded the link as healthy, so ingresses switched at once.
+Virtual time repeats it, with up to 1 s of loss. `TestMovingASiteLosesNothing` never returned to a PoP.
+
+| Change | Loss in `TestReturnToFormerPoPsLosesNothing` |
+| --- | --- |
+| The link counts as down from the move until the edge is heard | 4 packets: the ingress had the change before the egress |
+| Also, a PoP confirms no probe for a site that it does not serve (`c757888`) | None |
+
+At `c757888`, 19 machines with a round trip of 70 ms had no violation in 18 site moves, a rolling restart, and the failure and return of a member (192 ms) and a PoP (141 ms). The author of that fix also ran this check,
+and the other schedules were not repeated.
+
+By reading, a return in the last second before the edge discards the session can still lose packets. With the first change alone, such returns lost up to 0.8 s.
+
+### Full size
+
+The topology is that of [102 machines](#full-size-on-102-machines), but the first leader's region is now 70 and 220 ms from the others, not 70 and 100. The table is one run of 190 s at `3f69dbf`, with 4 cores for two PoPs.
+Their hosts had a median of 2% steal time, and three hosts reached 50% in some seconds. **The only violation was 304 `lost_packet`** of default and bulk, in the 25 s after a PoP's return. Most were
+10 to 18 s after it, near those peaks, and the PoPs counted `rate_limit` and `utilization_limit` drops. No write of 3,028 was lost, none of 19.2 million packets was misdelivered, changed or
+duplicated, and 252,000 route headers had no loop or changed list. The highest stretch was 1.031.
+
+| Fault | Voice gap | Trading packets lost |
+| --- | --- | --- |
+| None | Up to 281 ms, without loss | 0 |
+| A provider fails, twice | p50 117 and 98 ms, p99 223 and 227 ms, at most 272 ms | 0 |
+| The busiest PoP is killed | Up to 440 ms | 83 |
+| It returns | Its own calls are delayed by up to 361 ms, 1.1 s later, without loss | 0 |
+| A member is killed | Up to 212 ms for its calls. Two seconds later others had up to 936 ms, nearly all with an end on one host of edges. | 0 |
+| A member and a PoP are drained and restarted | No loss in any class | 0 |
+
+The leader knew of each outage after 1.11 s, and 5 and 3 epochs. 99% of the PoPs had reported that epoch after 1.79 and 1.93 s. Writes took 225 ms at p50 and **1.7 s at p99**, as they did at `37c6aef` with these delays. That tail is not traced.
+
+| Role | Cores, idle / loaded | Largest RSS |
+| --- | --- | --- |
+| A PoP | 0.07 / 0.32 | 140 MB |
+| The leader | 0.61 / 1.51 | 681 MB |
+| A follower | 0.16 / 0.34 | 158 MB |
+| All 9,000 edges | 4.2 / 17.4 | 30 MB |
+
+A heap profile explains the leader's RSS: the collector lets the heap grow to twice what is live, and 252 MB were live without traffic. The solver's route tables were 88 MB of that, its other
+state about 55 MB, and what a follower also holds about 60 MB. No profile exists of the run with 241 MB. On the same hosts, `37c6aef` had 486 and 520 MB, idle and loaded, and `3f69dbf` 549 and 675 MB. That
+growth is not traced.
+
+### Full size on hosts that were too small
+
+By mistake, the first four runs had 2 cores for two PoPs, the capture and the machines' tunnel. Most of those hosts had 14 to 20% steal time under traffic, while the edges' hosts had 1%, so they probably reached a CPU quota.
+**All four failed**, also between the faults. None lost a write, looped or misdelivered.
+
+| Commit | Voice / default / bulk lost | `slow_recovery` | Highest share of a transit PoP over 15 s |
+| --- | --- | --- | --- |
+| `cf660c0` without the deadlock, on other hosts | **15.6** / 39.4 / 6.4% | 2,126 | **48%** |
+| `3f69dbf` | 1.1 / 4.6 / 3.5% | 107 | 7% |
+| The same for 85 s, with `max_packets_per_second: 10000` | 0.6 / 3.1 / 2.9% | 20 | 3% |
+| `37c6aef` | 1.0 / 4.7 / 3.7% | 41 | 15% |
+
+So the loss is no regression. The second run had 63 of its 107 in the first 5 s of traffic, and the fourth 7.
+
+**The first run herded (not fixed).** Single paths between regions each carried a quarter of all calls for tens of seconds, routes grew from 2.4 to 5.1 PoPs, and two transit PoPs dropped 540,000 and 610,000 datagrams.
+At the end, such paths were published 2 to 4 ms too low. By reading, three things keep the calls there: the delay filter holds a minimum for as long as jitter can explain the rise, a peer that overflows counts no
+loss, and nothing infers a packet rate limit. The herd did not return, so the runs show neither whether `37c6aef` has it nor whether a declared limit prevents it.

@@ -121,3 +121,20 @@ because only packets caused a notice.
 The test's loss first hit the whole provider, and it failed in 3 of 15 runs on one lost packet of 56, between sites without that PoP. It now hits only
 that PoP's paths, and still fails without the change. The likely cause is that a flow of 2 packets a second gives its access link too few samples: 60 such flows lost up to 0.44% while
 stable in 8 runs, and nothing when the loss spared the access links. A run with under about 100 stable packets in a class can therefore exceed the 1% limit.
+
+## Loss on the paths of a PoP that only sends
+
+The loss case still failed once in 270 runs. A PoP without acknowledgements sees no gap and so starts no test. Only the path with calls had samples, and the
+controller moved the calls from one lossy path to the next. The time until no call took the lossy provider, with random loss streams:
+
+| Samples for the receivers | Runs | Median, maximum |
+| --- | --- | --- |
+| The fill of paths with calls | 50 | 2 s, 6 s |
+| Also 100 a second on every other path without acknowledgements | 50 | 2 s, 4 s |
+| **Up to 400 a second on all such paths, of only the providers with calls** | 60 | 1.5 s, 2.5 s |
+
+Not built: a controller that presumes the whole port lossy. One lossy path would then keep calls off all the others, which nothing would test.
+The test's loss covers the whole provider again, and both directions passed 320 runs each. Before the change they passed 12 each, so the guess about access links above is neither confirmed nor refuted.
+
+A last PoP that only receives and has no controller looks dead to the controller, and got no blind copies. It now gets them if the site has no other PoP. Its calls take the direct
+path, at a stretch of 1.103 in one run. Nothing can fix that or its restart, because no measurement and no handshake response can leave it.

@@ -22,6 +22,21 @@ that start together now skip it.
 The price is that an ingress can choose a member just before the edge has connected to it. In virtual time, 4 of 12 restarts of a whole PoP then lost 1 to 3 packets of a call.
 Probing the sites again at each change of the eligible members left 4 of 12, with one packet each, so that was not kept.
 
+A site's target now records which member answered, and for 5 s after a restart the answer counts only for that member. That also covers a reply that is in flight during the change.
+`TestReturnOfAllMembersLosesNothing` starts three members within 400 ms:
+
+| The answer of another member | Runs with a loss | Real runs of `failures` with members |
+| --- | --- | --- |
+| Counts | 5 of 38, with 1 or 2 packets of a flow, trading too | |
+| Is a fault | 0 of 40 | 5 of 11, most ended after the restart, avoided a healthy primary PoP: hold-downs change the eligible members up to 5 s after the restart |
+| Is a doubt, so calls are hedged (kept) | 4 of 48 other seeds, with 1 packet of a call | 0 of 6, one of them invalid |
+
+Two of those four seeds lose the packet with the second row too. In the traced one, it was the first packet through a transit PoP, and no egress dropped it
+as unable to reach the site. Route probes confirm a route to only one member, which is the likely cause.
+
+One hold-down per PoP in `member.Group` was considered again, in order to remove the three call sites that forget a standby's flaps. It would replace only the one between PoPs:
+the other two are flap counts of an edge's uplink and of a site's line, which must stay per link. The three now share `Group.ForgetStandbyFailures`.
+
 ## Route probes vanished at a failed member
 
 A route probe goes to one member of each PoP, and asks for no acknowledgement on its hop. If no packet takes that link, it is probed only every 25 s. A member

@@ -25,8 +25,12 @@ since local links stopped sharing evidence with the others.
 for 11 s. Five seconds after the repair, calls were still at a stretch of up to 5.3. Without the restart the schedule passed. The link to one member stands for the
 PoP, and it had the hold-down of a repeated failure. A link now forgets its failures while its member works and is not eligible.
 
-**Open: members slow the recovery from loss.** After 1 s of 10% loss on a provider, the last path of three observed PoPs was reported as healthy after 4.0 s with single members,
-and after 6.5 s when 3 of 11 PoPs had two. The untested guess is that the further links share the budget for retests.
+**Members seemed to slow the recovery from loss.** After 1 s of 10% loss on a provider, the last path of three observed PoPs was reported as healthy after 4.0 s with single members,
+and after 6.5 s when 3 of 11 PoPs had two. The guess was that the further links share the budget for retests. It was wrong: in 14 runs each, calls returned after a median of 2.7 s with two members and 3.3 s with one.
+
+Only the path that had proved the loss could end its port's prior. If that was an inbound path, nothing retested it, and all other paths waited 3 s for the prior to expire.
+Each prior now also takes the first lossy path of its own direction that has a gap. In 60 runs with two members, the median went from 2.1 to 1.3 s, and the maximum from 5.3 to 2.7 s.
+On 150 new seeds they were 1.0 and 3.4 s. In five other kinds of loss with 20 runs each, the median time to leave changed by under 0.2 s either way, and tests under lasting loss took up to 13% more datagrams.
 
 ## Figures
 
@@ -49,6 +53,11 @@ Idle datagrams per second between 120 PoPs (`TestScale -pops 120 -calls 0 -membe
 | 1 | | 130,673 | | 9.8 Mbit/s |
 | 2 | 16 s | 176,393 | 1.35 | 9.9 Mbit/s |
 | 2 | 25 s | 168,724 | 1.29 | 9.9 Mbit/s |
+| 1, with slower idle heartbeats | | 118,132 | | 9.8 Mbit/s |
+| 2, also without scheduled size probes on those links | 25 s | 138,904 | 1.18 | 10.0 Mbit/s |
 
 Three more links per pair at 1/32 of the rate suggest 1.09. But a slow probe needs an acknowledgement of its own, and each member sends
 about 80 requests for a fast acknowledgement a second whatever its role. In bytes the ratio is 1.46. A CPU profile of the first two runs has 2.8 and 2.3 s in the solver's parallel passes.
+
+Slower heartbeats had raised the ratio to 1.32. A count by record type showed that size probes, each with a second probe and an acknowledgement, were about a third of an idle
+link's datagrams. The designated members test the same paths. The last two rows have a ratio of 1.23 in bytes.

@@ -38,6 +38,18 @@ On 96 other seeds, 36 cuts have a stable second over 85%: 18 of the 24 that leav
 constant, but flows send in bursts, so bounds err by up to 10%. Tail drop also gives the parts very different loss. An exact design would merge the members' arrival
 logs at one of them, half a second late. It was not built. [A later design](shared-overflow.md) sums their delivered rates.
 
+## Bulk flows that stopped
+
+In the scenario `overload` with three members at the full PoP, a bulk flow stopped for 3 to 9 s in 2 of 8 real runs. Real runs on a busy machine failed for other reasons,
+so `TestScenarios` got `-scenario-bulk`, which repeated it in 3 of 7 runs.
+
+A link with one slow flow has a noisy load, and its rate grant fell to 0 or 15 kbit/s. Probes alone then filled the grant. A flow had priority up to an excess of 2.5,
+and a minimum rate from 3.1 on. A full datagram took the bucket over 3.1, but probes held it at 3.0, where neither applied. One rule replaces both: packets with priority
+may exceed a grant by 50 kbit/s or 2%. The longest gap was then 1.3 s in three such runs, and 1.7 s in eight real ones.
+
+The scenario also requires 40 Mbit/s of bulk. One machine delivers 42.4, and three members 38.6 to 39.5. Acknowledgements, tests and feedback on three times the links
+take 0.9 Mbit/s more. The rest is the limit: with senders that wake every 10 ms, the summed bounds of a healthy port are 11.0 to 11.8 of 12 Mbit/s, so it stays in doubt. That is not fixed.
+
 ## Packet rates
 
 A PoP's hosts are one more resource of the solver, rescaled to each class's packet size. Lowering the ports' capacities instead was not built, because it divides the

@@ -42,8 +42,33 @@ kept shifting from one port to another, probably because load tests overflowed t
 
 Three real runs of the final version each lost under 0.001% of the class.
 
+## With members
+
+I had blamed the capacity estimates. Traces of each port's load and each link's state showed four causes:
+
+| Cause | Change |
+| --- | --- |
+| Loss verdicts moved the whole load from port to port. One port was left before it had been measured, so the planner kept using it, while the links sent that traffic to the others. | A standard packet keeps a planned provider that still delivers if the substitute's port is full. |
+| The overloaded member went on standby. When the site returned to it, all spilled flows took the full ports for 250 ms: 550 packets. | A new flow that exceeds a capped route is surplus from its first packet. |
+| An overload had one chance to be measured, before the base delay absorbed its queue. With the first change, a port stayed at 300% for 14 s. | Each lossy delivery report counts as an overflow. |
+| A sum of 1.3 Mbit/s for a port of 8 made the next bound end the cut. | A new estimate is provisional. |
+
+Two members and outbound ports of 8 Mbit/s, with about 4,900 packets a second:
+
+| Version | Runs | Over 1% lost while stable | Over 100 packets lost from 3 to 5 s after the cut |
+| --- | --- | --- | --- |
+| Before | 25 | 2 | Not measured |
+| The second change | 28 | 1 | 17 |
+| And the first | 28 | 1, with 35% | 4 |
+| And the third | 56 | 1 | 5 |
+
+Inbound ports then failed in 5 of 48 runs, against 2 of 48 before these changes and the limit that follows the bound. In five of seven traces, the summed estimate was 0.6 to 2.5 Mbit/s
+while the port received 6 to 8, and its slow correction ended the cut after 5 to 10 s. The rate that a port receives during its overflow now counts as that of a queue when a bound may end the cut.
+None of 96 runs failed then. Of 100 runs on new seeds, one in each direction lost 3.5 to 3.7%. Those two were not traced.
+
+Giving a route with a lossy first hop no limit was not built: its port would be measured only after its recovery, by an overflow while stable.
+
 ## What is left
 
-- With members, the capacity estimates were far off in the two traced failures. In one, a port of 8 Mbit/s was measured at 1.7, and then as uncut.
-- In one of those real runs, calls were on a slower provider 5 s after the cut. It was not traced.
+- In one of the three real runs, calls were on a slower provider 5 s after the cut. It was not traced.
 - A pair with one flow over its limit leaves that limit unused, so the other PoP must have capacity for more than the excess.

@@ -108,16 +108,38 @@ func computeRate(byteCount int, duration time.Duration) float64 {
 	return 8e9 * float64(byteCount) / float64(max(duration, 1))
 }
 
+// estimateBaseError allows for jitter, under which no datagram has the least possible delay.
+func (l arrivalLog) estimateBaseError() time.Duration {
+	const minJitter = 2 * time.Millisecond
+	if l.isSteady(minJitter) {
+		return 0
+	}
+	return minJitter
+}
+
+// isSteady reports whether a quarter of the bins have at most maxDelay.
+func (l arrivalLog) isSteady(maxDelay time.Duration) bool {
+	delayedCount := 0
+	for index := range l {
+		if l[index].delay > maxDelay {
+			delayedCount++
+		}
+	}
+	return 4*delayedCount <= 3*len(l)
+}
+
 // computeBound returns a lower bound of the capacity, which timing noise can only lower. All that
 // arrives after a datagram has crossed the link since the earliest time at which it could have arrived.
-func (l arrivalLog) computeBound() (bound measurement) {
+// The base delay may be too high by baseError.
+func (l arrivalLog) computeBound(baseError time.Duration) (bound measurement) {
+	minDuration := max(minMeasuredDuration, 30*baseError)
 	for index := range l {
 		first := &l[index]
 		byteCount := -first.firstBytes
 		for next := index; next < len(l) && !l[next].isUncertain && l[next].arrivedAt < first.arrivedAt+2*testDuration; next++ {
 			byteCount += l[next].wireBytes
 			duration := l[next].arrivedAt - first.firstArrivedAt
-			rateBps := min(computeRate(byteCount, duration), computeRate(byteCount+first.firstDelayingBytes, max(duration+first.firstDelay, minMeasuredDuration)))
+			rateBps := min(computeRate(byteCount, duration), computeRate(byteCount+first.firstDelayingBytes, max(duration+first.firstDelay, minDuration)+baseError))
 			if rateBps > bound.rateBps {
 				bound = measurement{rateBps: rateBps, measuredAt: first.firstArrivedAt}
 			}

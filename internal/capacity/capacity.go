@@ -119,7 +119,9 @@ func (g *policer) getMaxBacklog() time.Duration {
 func (g *policer) setLimit(limitBps, loadBps float64) {
 	g.SetRate(limitBps)
 	utilization := min(loadBps/max(limitBps, 1), 1)
-	g.extraBurst.Store(int64(min(utilization*float64(maxStall), (1-utilization)*float64(updateInterval), float64(maxExtraBurst))))
+	stallBurst := time.Duration(min(utilization*float64(maxStall), (1-utilization)*float64(updateInterval), float64(maxExtraBurst)))
+	// A burst of less than a datagram would drop packets of a load that is within a low limit.
+	g.extraBurst.Store(int64(max(stallBurst, min(g.GetDrainTime(wire.UnderlayMTU), maxStall)-policerBurst)))
 }
 
 // trimBacklog follows a change of the rate, because a tiny rate leaves a backlog of seconds.
@@ -187,11 +189,12 @@ func (n *Node) updateLoads(now, elapsed time.Duration, key resourceKey, output *
 	resources := make([]*resource, 0, wire.MaxMembers)
 	for _, o := range parts {
 		o.measureOwnLoad(elapsed, o.sentBytes.Load(), o.paddedBytes.Load())
+		o.needsMore = o.policer.hasExceeded.Swap(false)
 		resources = append(resources, &o.resource)
 	}
 	n.combineParts(now, key, output, resources...)
 	for _, o := range parts {
-		o.updateBackoff(now, o.policer.hasExceeded.Swap(false))
+		o.updateBackoff(now)
 		o.updatePolicer(now)
 	}
 }
@@ -236,21 +239,34 @@ func (n *Node) AdmitsBulk(now time.Duration, peer *Peer, provider wire.ProviderI
 // AdmitsPacket is AdmitsBulk for a packet of a flow. Each flow gets priority for a few packets a
 // second, so that a slow flow has no outage while most bulk is dropped.
 func (n *Node) AdmitsPacket(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool, flowLabel uint32) bool {
-	const maxExemptExcess, maxBulkExcess = 2.5, 3.1
+	const maxExemptExcess = 2.5
 	excess := n.getExcess(now, peer, provider, isPlanned)
-	if sent := &peer.paths[provider].outbound; excess > maxBulkExcess { // Other classes alone exceed a limit.
-		isOnlyGrant := max(sent.policer.getExcess(now), n.ports[provider].outbound.policer.getExcess(now)) <= maxExemptExcess && !sent.isThrottled(now)
-		return isOnlyGrant && sent.minBulk.GetBacklog(now) == 0 && n.takeExemption(now, flowLabel) && sent.minBulk.AddBytes(now, wire.UnderlayMTU, 0)
+	if excess <= 0 || excess <= rand.Float64() {
+		return true
 	}
-	return excess <= 0 || excess <= rand.Float64() || excess <= maxExemptExcess && n.takeExemption(now, flowLabel)
+	sent := &peer.paths[provider].outbound
+	if sent.minBulk.GetBacklog(now) == 0 { // Calls or probes alone may fill a rate grant.
+		excess = n.getLocalExcess(now, peer, provider)
+	}
+	if excess > maxExemptExcess || !n.takeExemption(now, flowLabel) {
+		return false
+	}
+	sent.minBulk.AddBytes(now, wire.UnderlayMTU, updateInterval)
+	return true
 }
 
-func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
+// getLocalExcess omits the rate grant.
+func (n *Node) getLocalExcess(now time.Duration, peer *Peer, provider wire.ProviderID) float64 {
 	sent := &peer.paths[provider].outbound
 	excess := max(sent.policer.getExcess(now), n.ports[provider].outbound.policer.getExcess(now))
 	if sent.isThrottled(now) {
 		excess = max(excess, sent.throttle.getExcess(now))
 	}
+	return excess
+}
+
+func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
+	sent, excess := &peer.paths[provider].outbound, n.getLocalExcess(now, peer, provider)
 	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasGrant(now) {
 		return max(excess, sent.grant.getExcess(now))
 	}

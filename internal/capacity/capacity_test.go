@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -43,6 +44,27 @@ func TestBulkFlowSurvivesCallsThatFillTheRateGrant(t *testing.T) {
 		}
 	}
 	assert.InDelta(t, 22, admittedCount, 12, "a packet every 0.3 to 0.9 s")
+}
+
+func TestBulkFlowsSurviveProbesThatFillASmallRateGrant(t *testing.T) {
+	const probeBytes, packetInterval = 100, 50 * time.Millisecond
+	for _, grantKbps := range []uint32{0, 15, 40} {
+		var node Node
+		peer := NewPeer(nil, 1)
+		node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 100e6 })
+		admittedAt := slices.Repeat([]time.Duration{time.Hour}, 2)
+		for now := time.Hour; now < time.Hour+time.Minute; now += packetInterval {
+			peer.paths[0].outbound.setGrant(now, &wire.LoadFeedback{Kind: wire.FeedbackBackoff, PathKbps: grantKbps})
+			node.RecordSend(now, peer, 0, probeBytes)
+			for label := range admittedAt {
+				if node.AdmitsPacket(now, peer, 0, true, uint32(label+1)*uint32(len(node.exemptionTimes)+1)) {
+					node.RecordSend(now, peer, 0, wire.UnderlayMTU)
+					admittedAt[label] = now
+				}
+			}
+			require.Less(t, now-slices.Min(admittedAt), 1500*time.Millisecond, "gap of a flow with a grant of %d kbit/s", grantKbps)
+		}
+	}
 }
 
 func TestPolicerPassesTheBacklogOfALateHost(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -60,7 +61,8 @@ func (q *standingQueue) addSample(reception *link.Reception, rawDelay wire.Times
 func (n *Node) checkStandingQueues(now time.Duration, provider wire.ProviderID, output *actions) {
 	const minLossRate = 0.1
 	var feedback wire.LoadFeedback
-	if port := &n.ports[provider].inbound; now < port.overflowEnd {
+	port := &n.ports[provider].inbound
+	if now < port.overflowEnd {
 		feedback.InboundPortKbps = toKbps(port.getCapacity())
 	}
 	for _, peers := range n.peersByPoP {
@@ -80,6 +82,7 @@ func (n *Node) checkStandingQueues(now time.Duration, provider wire.ProviderID, 
 			isLossy := float64(window.missingCount) > max(minLossRate*float64(window.datagramCount), 1)
 			if isLossy {
 				feedback.Kind = wire.FeedbackLossyDelivery
+				port.suspectIfFull(measurement{rateBps, now})
 			} else if received.inbound.load.getPeak() < minCapacityBps/2 {
 				continue
 			}
@@ -100,7 +103,13 @@ func (p *outboundPath) handleDelivery(now time.Duration, feedback *wire.LoadFeed
 	if p.queued.recordRate(now, rateBps); feedback.InboundPortKbps > 0 { // The receiver measures its own port.
 		p.queued = queuedRate{}
 	}
-	if feedback.Kind == wire.FeedbackLossyDelivery && !p.isThrottled(now) {
+	if feedback.Kind != wire.FeedbackLossyDelivery {
+		return
+	}
+	if feedback.InboundPortKbps == 0 { // wire.FeedbackOverflow ends once the base delay has absorbed the queue.
+		p.recordSharedOverflow(now - deliveryWindow)
+	}
+	if !p.isThrottled(now) {
 		p.throttle.SetRate(max(rateBps*policerUtilization, idleBps))
 		p.throttleEnd.Store(int64(now + exchangeDuration))
 	}
@@ -174,6 +183,14 @@ func (n *Node) sumOutboundDeliveries(now time.Duration, provider wire.ProviderID
 	}
 }
 
+// suspectIfFull takes the rate of one link that has lost datagrams in a queue. A slight overload may fit no
+// queue, and the throttles then lower the load to one that passes its tests.
+func (r *resource) suspectIfFull(delivered measurement) {
+	if r.isNearlyFull(r.load.getPeak()) && !r.hasSurged() {
+		r.suspicion.recordOverflow(delivered)
+	}
+}
+
 // recordSharedOverflow keeps the first of a series, and ignores one that the last estimate may have ended.
 func (r *resource) recordSharedOverflow(overflowAt time.Duration) {
 	if r.overflowAt == 0 && overflowAt > r.estimate.measuredAt+2*updateInterval {
@@ -181,13 +198,29 @@ func (r *resource) recordSharedOverflow(overflowAt time.Duration) {
 	}
 }
 
+// correctSum raises sumBps to a bound from after the cut. If a test has caused the overflow, the sum may
+// include links that were already throttled.
+func (r *resource) correctSum(now time.Duration, sumBps float64) float64 {
+	since := r.overflowAt
+	if r.estimate.isReduced() {
+		since = max(r.suspicion.firstOverflowAt, now-2*testPeriod)
+	} else if boundBps := r.getBoundSince(since - 2*testPeriod); boundBps < min(r.getCapacity()*policerUtilization, 1.6*sumBps) {
+		return max(sumBps, boundBps)
+	}
+	return max(sumBps, r.getBoundSince(since))
+}
+
 // measureOverflow lowers the estimate to what all parts deliver, once sum includes their reports of an overflow.
 func (r *resource) measureOverflow(now time.Duration, sum *delivery) {
 	if r.hasSurged() && sum.isSaturated() && !r.estimate.isReduced() && math.Abs(sum.getRate()/r.estimate.declaredBps-1) < tolerance {
-		r.conclusiveAt, r.suspectedCut = now, suspectedCut{} // A surge has confirmed the declared capacity.
+		r.suspicion = suspicion{} // A surge has confirmed the declared capacity.
 	}
 	if sum.isCutFrom(r.getCapacity()) && r.isNearlyFull(r.load.getSustained()) && r.isInDoubt(now) {
-		r.suspectedCut.recordOverflow(measurement{measuredAt: now}) // The queue stands without loss.
+		r.suspicion.recordOverflow(measurement{measuredAt: now}) // The queue stands without loss.
+	}
+	// Another link's limit may lower the load before a test fails, and a test of the rest must not restore the trust.
+	if sum.isSaturated() && sum.getRate() < r.getCapacity()*healthyFactor && r.isNearlyFull(r.load.getPeak()) && !r.hasSurged() {
+		r.suspicion.renew(now, min(r.getCapacity()*nearlyFullUtilization, sum.getRate()/2), r.load.getPeak()/route.TargetUtilization)
 	}
 	switch age := now - r.overflowAt; {
 	case r.overflowAt == 0 || age < minConfirmationAge:
@@ -196,8 +229,9 @@ func (r *resource) measureOverflow(now time.Duration, sum *delivery) {
 	case r.hasSurged() && sum.getRate() > r.getCapacity()/2: // The sum can lack a link that saw no loss.
 		r.overflowAt = 0
 	case sum.isCutFrom(r.estimate.declaredBps) && sum.getRate() < r.getCapacity()*fullUtilization:
-		r.estimate.recordQueue(measurement{sum.getRate(), now}, true)
+		r.estimate.recordQueue(measurement{r.correctSum(now, sum.getRate()), now}, true)
 		r.estimate.maxQueueBps = max(r.estimate.maxQueueBps, 2*sum.getRate()) // Lost reports can halve the sum.
+		r.estimate.provisionalUntil = now + boundLifetime
 		r.overflowAt = 0
 	case sum.isSaturated(): // The assumed capacity explains the overflow.
 		r.overflowAt = 0

@@ -39,12 +39,12 @@ type estimate struct {
 	measuredAt  time.Duration
 	// maxQueueBps is the highest rate of an overflow or a confirmed queue during this cut.
 	maxQueueBps float64
+	// Until provisionalUntil, a higher bound corrects the estimate and does not end the cut.
+	provisionalUntil time.Duration
 	// version counts the changes of measuredBps by all parts of a shared link.
 	version uint32
 	// candidate is a queue that the next one may confirm.
 	candidate measurement
-	// smallCut is the last queue that was so close to the declared capacity that a bound can end its estimate.
-	smallCut measurement
 }
 
 func (e *estimate) isReduced() bool { return e.measuredBps > 0 }
@@ -83,9 +83,6 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	isAccepted := isUrgent || isRepeated && age > minConfirmationAge
 	if !e.isReduced() {
 		e.maxQueueBps = 0
-		if factor := queue.rateBps / e.declaredBps; factor > maxCutFactor-tolerance && factor < 1-tolerance*3/4 {
-			e.smallCut = queue
-		}
 	}
 	if isAccepted {
 		e.maxQueueBps = max(e.maxQueueBps, queue.rateBps, minCapacityBps)
@@ -103,16 +100,6 @@ func (e *estimate) recordQueue(queue measurement, isUrgent bool) {
 	}
 }
 
-// getSmallCutSlack returns the fraction of the capacity that bulk leaves for a cut above maxCutFactor. It
-// outlasts a single bound that is too high.
-func (e *estimate) getSmallCutSlack(now time.Duration) float64 {
-	const minSlack, duration = 0.03, 8 * testPeriod
-	if e.smallCut.rateBps > 0 && now-e.smallCut.measuredAt < duration {
-		return max(1-e.smallCut.rateBps/e.declaredBps, minSlack)
-	}
-	return 0
-}
-
 // isRefutedBy is false of a bound that may be from before the cut.
 func (m measurement) isRefutedBy(bound measurement) bool {
 	return bound.measuredAt > m.measuredAt && bound.rateBps > m.rateBps*(1+2*tolerance)
@@ -127,6 +114,9 @@ func (e *estimate) recordBound(bound measurement) {
 	current := measurement{min(e.measuredBps, e.declaredBps*(healthyFactor-tolerance)), e.measuredAt}
 	if !e.isReduced() || !current.isRefutedBy(bound) {
 		return
+	}
+	if bound.measuredAt < e.provisionalUntil {
+		e.maxQueueBps = max(e.maxQueueBps, bound.rateBps)
 	}
 	if bound.rateBps > min(e.maxQueueBps*recoveryFactor, e.declaredBps*healthyFactor) {
 		bound.rateBps = e.declaredBps

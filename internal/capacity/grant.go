@@ -11,59 +11,62 @@ import (
 func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, output *actions) {
 	port := &n.ports[provider].inbound
 	shares := n.divideTest(now, provider, &port.resource, func(received *path) *loadMeter { return &received.inbound.load })
-	kind := port.divideLimit(now, shares, len(n.peers))
+	kind := port.divideLimit(now, shares)
 	for _, share := range shares {
 		output.addFeedback(share.path, wire.LoadFeedback{
 			Kind: kind, PathKbps: toKbps(share.inbound.grantBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
 		})
 	}
-	if !port.estimate.isReduced() {
+	isDivided := port.isDivided(now) && port.suspicion.isActive(now)
+	if !port.estimate.isReduced() && !isDivided {
 		return
 	}
-	// An idle path that has an estimate of its own is tested too, and must not overflow a reduced port. Nor
-	// must the flows that move to an idle link of a shared one.
+	// An idle path that has an estimate of its own is tested too, and must not overflow a cut port. Nor
+	// must the flows that move to an idle link.
 	spareKbps := toKbps(max(port.getCapacity()-port.load.getRate(), 0) / 2)
 	idleGrant := wire.LoadFeedback{Kind: wire.FeedbackGrant, PathKbps: spareKbps, MaxPaddingKbps: spareKbps}
-	if port.isDivided(now) {
-		idleGrant = wire.LoadFeedback{Kind: kind, PathKbps: toKbps(max(port.getLimit(now)-port.load.getPeak(), 0) / 8), MaxPaddingKbps: spareKbps / 2}
+	if isDivided {
+		grantBps := max(port.getLimit(now)-port.load.getPeak(), 0) / 8
+		if !port.estimate.isDeepCut() { // Enough to become a loaded path.
+			grantBps = max(grantBps, n.getMinLoad(&port.resource)*1.25)
+		}
+		idleGrant = wire.LoadFeedback{Kind: kind, PathKbps: toKbps(grantBps), MaxPaddingKbps: spareKbps / 2}
 	}
 	for _, peer := range n.peers {
 		received := &peer.paths[provider]
-		if (received.inbound.wasTested || port.isDivided(now)) && !slices.ContainsFunc(shares, func(share testShare) bool { return share.path == received }) {
+		if (received.inbound.wasTested || isDivided) && !slices.ContainsFunc(shares, func(share testShare) bool { return share.path == received }) {
 			output.addFeedback(received, idleGrant)
 		}
 	}
 }
 
-// isAtLimit allows for the errors of the shares on a shared port.
-func (p *inboundPort) isAtLimit(now time.Duration) bool {
-	bindingFactor := 0.995
-	if p.hasForeignLoad() {
-		bindingFactor = 0.975
-	}
-	return p.load.getMean() > p.getLimit(now)*bindingFactor
+// usesShare allows for the rate grants that its links leave unused.
+func (p *inboundPort) usesShare(now time.Duration) bool {
+	limitBps := p.getOwnLimit(now)
+	return p.ownLoad.getRate() > min(limitBps*fullUtilization, (limitBps+2*p.alignedLoad.getMean())/3)
 }
 
 // divideLimit gives each loaded path a rate grant.
-func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare, linkCount int) wire.FeedbackKind {
-	const usedFraction, maxProbeFraction = 0.8, 0.15
+func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
+	const usedFraction = 0.8
 	kind := wire.FeedbackGrant
 	if now < p.backoffUntil {
 		kind = wire.FeedbackBackoff
 	}
-	spareBps, loadedBps, limitedCount := p.getOwnLimit(now)-p.ownLoad.getRate(), 1.0, 0
-	if p.estimate.isDeepCut() && p.hasForeignLoad() { // All links of all members may carry a full-size probe in the same second.
-		spareBps -= min(float64(8*wire.UnderlayMTU*linkCount), p.getOwnLimit(now)*maxProbeFraction)
+	getLoad := (*loadMeter).getRate
+	if kind == wire.FeedbackBackoff && p.ownLoad.getMean() < p.getOwnLimit(now) {
+		getLoad = (*loadMeter).getMean // On a slow link, the rate of one update is too noisy.
 	}
+	spareBps, loadedBps, limitedCount := p.getOwnLimit(now)-getLoad(&p.ownLoad), 1.0, 0
 	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }
 	for _, received := range loaded {
-		if loadedBps += received.inbound.load.getRate(); isLimited(&received.inbound) {
+		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
 			limitedCount++
 		}
 	}
 	for _, received := range loaded {
 		state := &received.inbound
-		switch pathBps := state.load.getRate(); {
+		switch pathBps := getLoad(&state.load); {
 		case kind != wire.FeedbackGrant && spareBps < 0: // All bulk obeys, so the rate grants sum to the limit.
 			state.grantBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
 		case kind != wire.FeedbackGrant && isLimited(state):

@@ -126,7 +126,8 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 		state.backup.startRestore(arrivedAt, lastHeardAt)
 		received.restoreBackup(arrivedAt, &output)
 	}
-	if hasFallen && !port.estimate.isReduced() && state.isSteady(arrivedAt) { // A burst would overflow a reduced port.
+	// A burst would overflow a reduced port. Under jitter, the base delay also falls by chance.
+	if hasFallen && !port.estimate.isReduced() && state.arrivals.selectBins(arrivedAt-logRetention, arrivedAt).isSteady(shorterDelay) {
 		state.congestedUntil = arrivedAt + congestionDuration
 		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
 	}
@@ -165,18 +166,6 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	return isCongested
 }
 
-// isSteady reports whether most recent datagrams had about the base delay. Under jitter, the base
-// delay also falls by chance.
-func (p *inboundPath) isSteady(now time.Duration) bool {
-	bins, delayedCount := p.arrivals.selectBins(now-logRetention, now), 0
-	for index := range bins {
-		if bins[index].delay > shorterDelay {
-			delayedCount++
-		}
-	}
-	return 4*delayedCount <= 3*len(bins)
-}
-
 // recordPortOffset ignores an offset that is read after a later one.
 func (p *inboundPath) recordPortOffset(s *sample, offset uint32) {
 	if len(p.senderPort) == 0 {
@@ -206,7 +195,7 @@ func (p *inboundPort) checkQueues(now time.Duration, output *actions) {
 		p.recordQueue(measurement{fit.rateBps, fit.getStart()}, fit.isOverflow)
 		if fit.isOverflow {
 			p.overflowEnd = now + exchangeDuration
-			p.suspectedCut.recordOverflow(measurement{measuredAt: fit.getStart()})
+			p.suspicion.recordOverflow(measurement{measuredAt: fit.getStart()})
 		}
 	}
 	p.delayedPaths = slices.DeleteFunc(p.delayedPaths, func(received *path) bool {
@@ -273,18 +262,23 @@ func (p *inboundPath) toSendTime(arrivedAt time.Duration) wire.Timestamp {
 func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderID, output *actions) {
 	port, start := &n.ports[provider].inbound, now-elapsed-testDuration
 	port.measureOwnLoad(elapsed, port.receivedBytes, port.paddedBytes)
+	port.needsMore = port.usesShare(now)
 	port.delivery = n.sumInboundDelivery(now, provider)
 	if result, ok := port.windows.takeResult(now); ok {
 		port.testResults.addResult(&result)
 	}
 	n.combineParts(now, resourceKey{provider: uint32(provider), isInbound: true}, output, &port.resource)
+	// A summed estimate can be far under what the port has just received, and its correction must not end the cut.
+	if e := &port.estimate; n.hasSiblings && e.isReduced() && now < max(e.provisionalUntil, port.overflowEnd) {
+		e.maxQueueBps = max(e.maxQueueBps, port.load.getRate())
+	}
 	if n.hasSiblings {
 		port.windows.clockOffset, port.windows.expiresAt = wire.Timestamp(n.clockOffset.Load()), now+testPeriod
 	}
 	if port.isTested {
-		port.recordArrivalBound(port.arrivals.selectBins(start, now).computeBound())
+		port.recordArrivalBound(port.arrivals.selectBins(start, now).computeBound(0)) // No jitter follows the last queue.
 	}
-	port.updateBackoff(now, port.isAtLimit(now))
+	port.updateBackoff(now)
 	port.foreign.loadBps = port.getForeignLoad()
 	port.isTested = false
 	for _, peer := range n.peers {
@@ -309,9 +303,11 @@ func (n *Node) updateInbound(now, elapsed time.Duration, provider wire.ProviderI
 
 func (p *inboundPath) describeBounds(start, end time.Duration) wire.LoadFeedback {
 	bins := p.arrivals.selectBins(start, end)
-	pathBound, portBound := bins.computeBound(), measurement{}
+	baseError := bins.estimateBaseError()
+	pathBound := bins.computeBound(baseError)
+	portBound := pathBound
 	if sum, _ := bins.sumBins(); sum.missingCount <= 0 { // The offsets include the bytes that a full queue has dropped.
-		portBound = p.senderPort.selectBins(start, end).computeBound()
+		portBound = p.senderPort.selectBins(start, end).computeBound(baseError)
 	}
 	return wire.LoadFeedback{
 		Kind: wire.FeedbackBound, PathKbps: toKbps(pathBound.rateBps), OutboundPortKbps: toKbps(portBound.rateBps),

@@ -1,68 +1,81 @@
 package capacity
 
 import (
+	"math"
 	"time"
-
-	"vasterline.dev/vasterline/internal/route"
 )
 
-// getSlack returns the fraction of the capacity that bulk leaves for the error of the estimate.
-func (r *resource) getSlack() float64 {
-	if r.estimate.isReduced() {
-		return route.MeasuredCapacitySlack
-	}
-	return 0
-}
+// An estimate can be far too high, and a lower bound of the capacity cannot. So the limit of a link that is full, in
+// doubt or suspected is a fraction of its recent bound. A small cut then needs no detection, and a wrong estimate
+// costs only throughput.
 
-// getMaxUtilization includes padding, of which a reduced link has more.
-func (r *resource) getMaxUtilization() float64 { return policerUtilization - r.getSlack()*2/3 }
+const (
+	// The limit is boundUtilization of a bound of fullBoundFactor of the capacity, which a healthy link needs to
+	// carry 80%. The fraction falls with a lower bound, to doubtUtilization.
+	fullBoundFactor                    = 0.982
+	boundUtilization, doubtUtilization = 0.835, 0.822
+	// cutUtilization applies with an estimate, or under smallCutFactor of the capacity. Such a cut builds queues that
+	// raise the base delay and so the bounds. After an overflow, flows also move between links for many seconds.
+	cutUtilization, smallCutFactor = 0.79, 0.92
+	// From nearlyFullUtilization on, an inconclusive test is a sign of a cut. Under it, it is more often timing noise.
+	nearlyFullUtilization = 0.61
+)
 
 // getLimit returns the rate, without padding, above which bulk is dropped.
 func (r *resource) getLimit(now time.Duration) float64 {
-	capacityBps, utilization := r.getCapacity(), r.getMaxUtilization()
-	// The queues of a healthy shared link often look like a small cut, so it has a constant slack instead.
-	slack := sharedSlack*r.getForeignWeight() + r.estimate.getSmallCutSlack(now)*(1-r.getForeignWeight())
-	limitBps := capacityBps*min(utilization, policerUtilization-slack) - policerMarginBps
+	limitBps := r.getCapacity() * (policerUtilization - sharedSlack*r.getForeignWeight())
 	if r.leader != nil {
-		return min(float64(r.leader.GetLimitBps()), capacityBps*utilization)
+		return min(float64(r.leader.GetLimitBps()), limitBps)
 	}
-	if r.isInDoubt(now) {
-		limitBps = min(limitBps, r.getDoubtLimit(now))
+	if provenBps := r.getProvenCapacity(now); r.estimate.isReduced() || provenBps < math.Inf(1) {
+		limitBps = min(limitBps, min(provenBps, r.getCapacity())*r.getBoundUtilization(now))
 	}
-	// The padding of the last second is less than that of the next if the level has risen.
+	marginBps := float64(policerMarginBps)
+	if r.estimate.isDeepCut() { // Each link has its own burst and probes, and a summed bound can be half a datagram too high.
+		marginBps *= 1.5 + r.getForeignWeight()/2
+	}
+	return max(limitBps-marginBps-r.predictPadding(now), limitBps/2)
+}
+
+// predictPadding returns the mean of the next second, which is more than that of the last if the test level has risen.
+func (r *resource) predictPadding(now time.Duration) float64 {
 	const dutyCycle = float64(testDuration) / float64(time.Second)
-	nextPaddingBps := (r.getTotalPadding(now) + r.load.getRate()*(testBoosts[0]-1)) * dutyCycle
-	deliveredBps := r.suspectedCut.getMaxCapacity(now)
-	if !r.isTestLimited {
-		slack += suspicionSlack
+	normalBps := r.load.getRate() * (testBoosts[0] - 1)
+	ownBps := r.getTotalPadding(now)
+	if r.isTestLimited {
+		ownBps = min(ownBps, normalBps)
 	}
-	limitBps = min(limitBps, deliveredBps*(policerUtilization-slack-r.getSlack()/3)-policerMarginBps)
-	limitBps -= max(r.padding.getMean(), nextPaddingBps)
-	if r.riseLimits[0] > 0 {
-		limitBps = min(limitBps, capacityBps*r.riseLimits[0])
-	}
-	return max(limitBps, min(capacityBps, deliveredBps)/2)
+	return max(r.padding.getMean(), (ownBps+normalBps)*dutyCycle)
 }
 
-// updateRiseLimit makes the limit of a shared link rise slowly after doubt. After a step, the parts overshoot it.
-func (r *resource) updateRiseLimit(now time.Duration) {
-	const maxRise = 0.02
-	r.riseLimits[0], r.riseLimits[1] = r.riseLimits[1], 0
-	if r.hasForeignLoad() && now < r.limitedUntil {
-		r.riseLimits[1] = r.getLimit(now)/max(r.getCapacity(), 1) + maxRise
+// getBoundUtilization includes padding.
+func (r *resource) getBoundUtilization(now time.Duration) float64 {
+	switch {
+	case r.estimate.isReduced():
+		return cutUtilization
+	case r.isTestLimited: // A lower fraction would throttle the other link.
+		return boundUtilization
+	case r.suspicion.isActive(now) && r.getRecentBound(now) < r.getCapacity()*smallCutFactor:
+		return cutUtilization
+	case r.hasForeignLoad() && now < r.lowBoundAt+boundLifetime: // On late hosts, a single sum can be 2% too high.
+		return doubtUtilization
 	}
+	shortfall := max(fullBoundFactor-r.getRecentBound(now)/max(r.getCapacity(), 1), 0)
+	return max(boundUtilization-shortfall, doubtUtilization)
 }
 
-// getDoubtLimit includes padding.
-func (r *resource) getDoubtLimit(now time.Duration) float64 {
-	minBps := r.getCapacity() * minDoubtUtilization
-	if r.hasForeignLoad() && now < r.limitedUntil { // A link that was not quite full hides a deeper cut.
-		minBps = min(minBps, r.getRecentBound(now)*maxJitterFactor*route.TargetUtilization)
+// getProvenCapacity is infinite while the link is trusted, so that its load can rise at once.
+func (r *resource) getProvenCapacity(now time.Duration) float64 {
+	switch {
+	case !r.hasExpired(now, r.trustedAt):
+		return math.Inf(1)
+	case r.suspicion.isActive(now) && r.estimate.isReduced():
+		// Under jitter, an older bound is often closer to the capacity. cutUtilization covers maxGain after a further cut.
+		const maxGain = 1.04
+		boundBps := r.getRecentBound(now)
+		return max(boundBps, min(r.suspicion.maxBoundBps, boundBps*maxGain), r.suspicion.getMinCapacity())
+	case r.suspicion.isActive(now):
+		return max(r.getRecentBound(now), r.suspicion.getMinCapacity())
 	}
-	limitBps := max(r.getRecentBound(now)*(r.getMaxUtilization()-conclusiveMargin)-policerMarginBps, minBps)
-	// Under jitter, a bound can be too high, and a second queue can take many tests.
-	if queue := r.estimate.candidate; !r.hasForeignLoad() && now < r.limitedUntil && now-queue.measuredAt < maxConfirmationAge {
-		limitBps = min(limitBps, max(queue.rateBps*route.TargetUtilization, minBps*fullUtilization))
-	}
-	return limitBps
+	return max(r.getRecentBound(now), r.getCapacity()*policerUtilization)
 }

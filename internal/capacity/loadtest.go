@@ -61,12 +61,17 @@ type testShare struct {
 // isHeard needs the mutex of the inbound port.
 func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.GetWindowEnd()+baseWindow }
 
+// getMinLoad returns the load up to which a path of a busy port is idle. Such paths have at most a quarter of the capacity.
+func (n *Node) getMinLoad(port *resource) float64 {
+	return min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
+}
+
 // divideTest divides the padding of a port among its loaded paths, in proportion to their loads.
 // From level 1 on, idle paths join if fewer than referenceCount are loaded.
 func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *resource, getLoad func(*path) *loadMeter) (shares []testShare) {
 	level, minLoadBps, sumBps := port.getTestLevel(now), minCapacityBps, 0.0
-	if port.isBusy(now) || level > 0 { // The paths that are left out then have at most a quarter of the capacity.
-		minLoadBps = min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
+	if port.isBusy(now) || level > 0 {
+		minLoadBps = n.getMinLoad(port)
 	}
 	for _, isIdle := range [...]bool{false, true} {
 		for index := range n.peers {
@@ -105,10 +110,11 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 	}
 	for _, peer := range n.peers {
 		state := &peer.paths[provider].outbound
-		state.isTestLimited = port.isBusy(now) || state.hasGrant(now)
+		state.isTestLimited = !state.isNearlyFull(state.load.getMean()) &&
+			(port.isNearlyFull(port.load.getMean()) || state.hasGrant(now) && state.grantBps < 2*state.ownLoad.getPeak())
 		if state.hasSurged() || port.hasSurged() {
-			state.suspectedCut.discardIfNew(now)
-			port.suspectedCut.discardIfNew(now)
+			state.suspicion.discardIfNew(now)
+			port.suspicion.discardIfNew(now)
 		}
 		if foreignBps := state.getForeignLoad(); foreignBps > idleBps && (state.leader == nil || state.ownLoad.getRate() > idleBps) {
 			output.addFeedback(&peer.paths[provider], wire.LoadFeedback{Kind: wire.FeedbackForeignLoad, PathKbps: toKbps(foreignBps)})
@@ -119,16 +125,8 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 			state.tests[senderTest].rateBps, state.tests[receiverTest].rateBps = min(rateBps, state.getPadding(now)), min(rateBps, state.getReceiverPadding(now))
 		}
 	}
-	paddingBps := 0.0
-	for _, share := range n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.ownLoad }) {
-		state := &share.outbound
-		rateBps := min(max(share.paddingBps, min(state.tests[senderTest].rateBps, share.maxPaddingBps)), state.getMaxPadding(state.getTestLevel(now)))
-		if state.hasGrant(now) { // The receiver's other paths are not tested at this time.
-			rateBps = min(rateBps, 2*state.maxPaddingBps)
-		}
-		state.tests[senderTest].rateBps, paddingBps = rateBps, paddingBps+rateBps
-	}
-	port.isTestLimited = port.leader != nil || paddingBps < port.getPadding(now)*2/3
+	n.limitReceiverTests(provider)
+	n.planSenderTests(now, provider)
 	n.requestTestResults(now, provider, output)
 	for _, peer := range n.peers {
 		sent := &peer.paths[provider]
@@ -138,9 +136,52 @@ func (n *Node) updateOutbound(now, elapsed time.Duration, provider wire.Provider
 	}
 }
 
+// planSenderTests divides the test of an outbound port among its paths.
+func (n *Node) planSenderTests(now time.Duration, provider wire.ProviderID) {
+	port := &n.ports[provider].outbound
+	shares := n.divideTest(now, provider, &port.resource, func(sent *path) *loadMeter { return &sent.outbound.ownLoad })
+	missingBps := port.getPadding(now)
+	for _, share := range shares {
+		test := &share.outbound.tests[senderTest]
+		test.rateBps = min(max(share.paddingBps, min(test.rateBps, share.maxPaddingBps)), share.outbound.getMaxSenderPadding(now))
+		missingBps -= test.rateBps
+	}
+	if port.suspicion.isActive(now) { // Other paths must show that the port carries more than a cut path.
+		for _, share := range shares {
+			test := &share.outbound.tests[senderTest]
+			addedBps := max(min(missingBps, share.outbound.getMaxSenderPadding(now)-test.rateBps), 0)
+			test.rateBps, missingBps = test.rateBps+addedBps, missingBps-addedBps
+		}
+	}
+	port.isTestLimited = missingBps > port.getPadding(now)/3
+}
+
+func (p *outboundPath) getMaxSenderPadding(now time.Duration) float64 {
+	maxBps := p.getMaxPadding(p.getTestLevel(now))
+	if p.hasGrant(now) { // The receiver's other paths are not tested at this time.
+		return min(maxBps, 2*p.maxPaddingBps)
+	}
+	return maxBps
+}
+
+// limitReceiverTests bounds the sum of the padding of a nearly full port's paths. Each of their tests fits the
+// port, but together they could take a second over the limit.
+func (n *Node) limitReceiverTests(provider wire.ProviderID) {
+	port, sumBps := &n.ports[provider].outbound, 0.0
+	for _, peer := range n.peers {
+		sumBps += peer.paths[provider].outbound.tests[receiverTest].rateBps
+	}
+	if maxBps := port.getMaxPadding(len(testBoosts) - 1); sumBps > maxBps && port.isNearlyFull(port.load.getMean()) {
+		for _, peer := range n.peers {
+			peer.paths[provider].outbound.tests[receiverTest].rateBps *= maxBps / sumBps
+		}
+	}
+}
+
 // getReceiverPadding returns the padding that the test of the receiver's port needs.
 func (p *outboundPath) getReceiverPadding(now time.Duration) float64 {
-	if p.hasGrant(now) && !p.isNearlyFull(p.load.getMean()) { // Queues on several full paths would pass for one at that port.
+	// Queues on several full paths would pass for one at that port. But a path's estimate may be due to that port.
+	if p.hasGrant(now) && (!p.isNearlyFull(p.load.getMean()) || p.estimate.isReduced()) {
 		return p.paddingBps
 	}
 	return p.ownLoad.getRate() * (testBoosts[0] - 1)

@@ -24,7 +24,7 @@ type outboundPath struct {
 	grant          policer
 	grantEnd       atomic.Int64
 	mustBackOff    atomic.Bool
-	// minBulk passes a few packets while other classes fill the whole grant.
+	// minBulk drains at the rate up to which packets with priority may exceed the grant.
 	minBulk qos.Bucket
 	// throttle limits bulk on a shared link from an overflow until throttleEnd.
 	throttle    policer
@@ -48,6 +48,12 @@ type outboundPort struct {
 	queue    measurement
 	reporter wire.PoPID
 	foreign  foreignOffset
+}
+
+// IsPortFull reports whether the classes other than bulk alone exceed the limit of an outbound port.
+func (n *Node) IsPortFull(now time.Duration, provider wire.ProviderID) bool {
+	const maxBulkExcess = 3
+	return n.ports[provider].outbound.policer.getExcess(now) > maxBulkExcess
 }
 
 func (p *outboundPath) hasGrant(now time.Duration) bool {
@@ -86,7 +92,10 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	switch feedback.Kind {
 	case wire.FeedbackBound:
 		state.recordArrivalBound(pathResult)
-		port.recordArrivalBound(portResult)
+		// Under jitter, the few datagrams of an idle path leave its base delay, and so its bounds, too high.
+		if state.ownLoad.getPeak() > min(minCapacityBps, port.load.getMean()/float64(2*len(n.peers))) || !port.isNearlyFull(port.load.getMean()) {
+			port.recordArrivalBound(portResult)
+		}
 	case wire.FeedbackTestRequest:
 		sent.inbound.windows.clockOffset, sent.inbound.windows.expiresAt = feedback.SendTime, now+requestLifetime
 	case wire.FeedbackTestResult:
@@ -102,7 +111,10 @@ func (n *Node) applyFeedback(now time.Duration, sent *path, feedback wire.LoadFe
 	case wire.FeedbackForeignLoad:
 		sent.inbound.foreign.loadBps, sent.inbound.foreignUntil = pathResult.rateBps, now+3*updateInterval
 	case wire.FeedbackDelivery, wire.FeedbackLossyDelivery:
-		state.handleDelivery(now, &feedback)
+		if state.handleDelivery(now, &feedback); feedback.Kind == wire.FeedbackLossyDelivery {
+			state.suspectIfFull(measurement{pathResult.rateBps, now})
+			port.suspectIfFull(measurement{pathResult.rateBps, now})
+		}
 	case wire.FeedbackBackup:
 		sent.inbound.backup = backup{estimates: feedback, receivedAt: now}
 	case wire.FeedbackRestore:
@@ -120,8 +132,8 @@ func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) 
 		p.grant.Reset() // Planned traffic was free to exceed it.
 	}
 	p.grantBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
-	p.grant.SetRate(p.grantBps)
-	p.minBulk.SetRate(p.grantBps * tolerance)
+	p.grant.setLimit(p.grantBps, 0)
+	p.minBulk.SetRate(max(p.grantBps*tolerance, idleBps))
 	p.grant.trimBacklog(now)
 	p.grantEnd.Store(int64(now + grantLifetime))
 }
@@ -134,12 +146,12 @@ func (n *Node) attributeQueue(sent *path, pathQueue, portQueue measurement, isOv
 	}
 	isBurst := (pathQueue.measuredAt - state.burstAt).Abs() < burstQueueDuration
 	if isOverflow && !isBurst && pathQueue.rateBps < state.getCapacity()*fullUtilization {
-		delivered := pathQueue
-		if state.isShared { // The rate includes foreignTraffic.
+		delivered := measurement{pathQueue.rateBps / maxJitterFactor, pathQueue.measuredAt} // Jitter can raise a fitted rate.
+		if state.isShared {                                                                 // The rate includes foreignTraffic.
 			delivered.rateBps = 0
 		}
-		state.suspectedCut.recordOverflow(delivered)
-		port.suspectedCut.recordOverflow(delivered)
+		state.suspicion.recordOverflow(delivered)
+		port.suspicion.recordOverflow(delivered)
 	}
 	if isOverflow && state.isShared {
 		state.recordSharedOverflow(pathQueue.measuredAt)

@@ -15,11 +15,11 @@ import (
 // testWindows are relative to the start of a test. The later ends allow for jitter. The earlier starts include
 // the test of the path's other end, whose queue may still stand.
 var testWindows = [wire.TestWindowCount]interval{
-	{earliestStart, 55 * time.Millisecond}, {-40 * time.Millisecond, 55 * time.Millisecond}, {-20 * time.Millisecond, 55 * time.Millisecond},
-	{0, 45 * time.Millisecond}, {0, 55 * time.Millisecond}, {0, latestEnd},
+	{earliestStart, 55 * time.Millisecond}, {-30 * time.Millisecond, 55 * time.Millisecond},
+	{0, 45 * time.Millisecond}, {0, 55 * time.Millisecond}, {0, 72 * time.Millisecond}, {0, latestEnd},
 }
 
-const earliestStart, latestEnd = -60 * time.Millisecond, 70 * time.Millisecond
+const earliestStart, latestEnd = -60 * time.Millisecond, 100 * time.Millisecond
 
 // taperDuration is the range of ends over which a count is averaged. A base delay can hide a queue of a few
 // milliseconds, so with a single end, the bursts of two parts could count as simultaneous.

@@ -22,7 +22,7 @@ const (
 	// sharedSlack is the fraction of the capacity that bulk leaves for the errors of the parts' shares.
 	sharedSlack = 0.01
 	// sharedTestBoost makes up for the errors of the parts' padding, so that a test keeps a full link busy.
-	sharedTestBoost = 0.045
+	sharedTestBoost = 0.06
 	// sharedResultDelay is how much longer the result of a test takes on a shared link.
 	sharedResultDelay = 3 * updateInterval / 2
 	// The fitted queue rates of a healthy shared link are at least sharedQueueBias too low.
@@ -37,6 +37,10 @@ type part struct {
 	alignedLoad loadMeter
 	// foreignShare is the fraction of the load that the other parts have.
 	foreignShare float64
+	// needsMore is set if the part's share has limited it since the last update. isLimited is its value at the
+	// time of alignedLoad, and limitedCount the number of such parts.
+	needsMore, neededMore, isLimited bool
+	limitedCount                     uint32
 	// isShared is set if there may be other parts, even if they have no load yet.
 	isShared bool
 	// overflowAt is the time of an overflow that awaits measureOverflow, or 0.
@@ -120,7 +124,17 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 	siblings := n.siblingLoads[key]
 	age := min(len(siblings), 1)
 	var ownBps, ownPaddingBps, loadBps, paddingBps float64
+	var ownLimitedCount, limitedCount uint32
 	for _, r := range parts {
+		if r.isLimited = r.needsMore; age > 0 {
+			r.isLimited = r.neededMore
+		}
+		if r.isLimited {
+			limitedCount++
+		}
+		if r.neededMore = r.needsMore; r.needsMore {
+			ownLimitedCount++
+		}
 		r.alignedLoad.addRate(r.ownLoad.ratesBps[age])
 		ownBps, ownPaddingBps = ownBps+r.ownLoad.getRate(), ownPaddingBps+r.ownPadding.getRate()
 		loadBps += r.alignedLoad.getRate()
@@ -128,10 +142,12 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 	first := slices.MaxFunc(parts, func(left, right *resource) int { return cmp.Compare(left.getPriority(), right.getPriority()) })
 	for _, sibling := range siblings {
 		loadBps, paddingBps = loadBps+float64(sibling.GetLoadBps()), paddingBps+float64(sibling.GetPaddingBps())
+		limitedCount += sibling.GetLimitedCount()
 	}
 	leader := first.electLeader(n.member, ownBps, siblings)
 	for _, r := range parts {
 		r.withheldFraction, r.isShared = n.withheldFraction, n.hasSiblings || len(parts) > 1
+		r.limitedCount = limitedCount
 		r.addRates(now, loadBps, paddingBps+ownPaddingBps)
 		r.updateShare(r == first && leader == nil)
 		first.recordSharedOverflow(r.overflowAt)
@@ -153,7 +169,7 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 		own.TestIndex, own.TestRatesKbps = result.index, result.ratesKbps[:]
 	}
 	output.hasChanged = output.hasChanged || first.estimate.measuredBps != previousBps
-	own.Member, own.LoadBps, own.PaddingBps = n.member, float32(ownBps), float32(ownPaddingBps)
+	own.Member, own.LoadBps, own.PaddingBps, own.LimitedCount = n.member, float32(ownBps), float32(ownPaddingBps), ownLimitedCount
 	for _, r := range parts {
 		if r != first {
 			r.setLeader(now, own)
@@ -161,7 +177,7 @@ func (n *Node) combineParts(now time.Duration, key resourceKey, output *actions,
 			r.isCandidate, r.overflowAt = first.isCandidate, first.overflowAt
 		}
 	}
-	if max(ownBps, first.delivery.queuedBps) > idleBps || first.estimate.isReduced() {
+	if max(ownBps, first.delivery.queuedBps) > idleBps || ownPaddingBps > 0 || ownLimitedCount > 0 || first.estimate.isReduced() {
 		n.ownLoads = append(n.ownLoads, own)
 	}
 }
@@ -205,8 +221,13 @@ func (r *resource) describeState(now time.Duration, key resourceKey) *controlv1.
 
 // setLeader takes nil for the leader itself.
 func (r *resource) setLeader(now time.Duration, leader *controlv1.ResourceLoad) {
-	if r.leader = leader; leader != nil && !leader.GetIsInDoubt() {
-		r.conclusiveAt = now
+	const maxIdleShare = 0.05
+	switch r.leader = leader; {
+	case leader == nil || r.getShare() > maxIdleShare: // It has bounds of its own.
+	case r.estimate.isReduced() && now-r.estimate.measuredAt > boundLifetime:
+		r.storeBound(measurement{float64(leader.GetLimitBps()) / cutUtilization, now - testPeriod})
+	case !leader.GetIsInDoubt() && !r.suspicion.isActive(now):
+		r.conclusiveAt, r.trustedAt = now, now
 	}
 }
 
@@ -239,18 +260,28 @@ func (p *part) getForeignWeight() float64 { return min(4*p.foreignShare, 1) }
 
 func (p *part) hasForeignLoad() bool { return p.foreignShare > tolerance }
 
-// isDivided reports whether each part is always held to its share. A few flows that move between
-// members can overload what a deep cut has left, and the controller does not know of doubt.
+// isDivided reports whether each part and sender is held to its share before the limit is exceeded. A few flows
+// that move can overload what a deep cut has left, and the controller plans more than the limit that a bound gives.
 func (r *resource) isDivided(now time.Duration) bool {
-	isOverplanned := r.getLimit(now) < r.getPlannedLoad()*(1-tolerance)
-	return (r.estimate.isDeepCut() || isOverplanned) && r.hasForeignLoad() && (r.isBusy(now) || r.suspectedCut.isActive(now))
+	limitBps, plannedBps := r.getLimit(now), r.getPlannedLoad()
+	if limitBps < plannedBps && r.hasExpired(now, r.trustedAt) && r.load.getPeak() > limitBps*fullUtilization {
+		return true
+	}
+	isOverplanned := r.hasForeignLoad() && limitBps < plannedBps*(1-tolerance-sharedSlack)
+	return (r.estimate.isDeepCut() || isOverplanned) && (r.isBusy(now) || r.suspicion.isActive(now))
 }
 
-// getOwnLimit returns this part's share of getLimit, with at least minSpareShare of the spare capacity so that a
-// small share can grow. If each part could take all of that, the load would oscillate.
+// getOwnLimit returns this part's share of getLimit. Most of the spare capacity moves to the limited parts, in
+// equal portions, so the shares still sum to the limit.
 func (r *resource) getOwnLimit(now time.Duration) float64 {
-	const minShare, shareError, minSpareShare = 0.005, 0.01, 0.3
-	limitBps := r.getLimit(now)
-	spareBps := max(minSpareShare-r.getShare(), 0) * max(limitBps-r.load.getPeak(), 0)
-	return min(limitBps*max(r.getShare()*(1-shareError*r.foreignShare), minShare)+spareBps, limitBps)
+	const minShare, movedFraction = 0.005, 0.7
+	limitBps, movedBps := r.getLimit(now), 0.0
+	if r.limitedCount > 0 {
+		movedBps = max(limitBps-max(r.load.ratesBps[0], r.load.ratesBps[1]), 0) * movedFraction
+	}
+	ownBps := (limitBps - movedBps) * max(r.getShare(), minShare)
+	if r.isLimited {
+		ownBps += movedBps / float64(max(r.limitedCount, 1))
+	}
+	return min(ownBps, limitBps)
 }

@@ -13,7 +13,7 @@ var testBoosts = [...]float64{1 / route.TargetUtilization, 1.4, 1.7}
 // getTestLevel returns an index of testBoosts. The tests of a reduced link exceed its estimate, to
 // find the end of the cut. A test that has built a queue needs no higher level.
 func (r *resource) getTestLevel(now time.Duration) int {
-	isUncertain := r.isInDoubt(now) || r.estimate.isReduced() || r.suspectedCut.needsTest(now)
+	isUncertain := r.isInDoubt(now) || r.estimate.isReduced() || r.suspicion.isActive(now) && now-r.suspicion.since > minConfirmationAge
 	switch {
 	case r.leader != nil:
 		return 0
@@ -37,10 +37,15 @@ func (r *resource) getMaxTotalPadding(level int) float64 {
 // getTotalPadding returns the rate that the next test adds to the load.
 func (r *resource) getTotalPadding(now time.Duration) float64 {
 	level, loadBps := r.getTestLevel(now), r.load.getRate()
-	if r.estimate.isReduced() {
-		return r.getMaxTotalPadding(level)
+	testedBps, provenBps := loadBps, r.getProvenCapacity(now)
+	switch {
+	case r.estimate.isReduced() || r.suspicion.isActive(now) && loadBps > provenBps/2:
+		// A higher rate could overflow the queue, because an estimate can be far too high.
+		testedBps = max(loadBps, provenBps*maxJitterFactor*route.TargetUtilization)
+	case r.wasNearlyFull(now, loadBps): // Its bound may become its limit.
+		testedBps = max(loadBps, r.getPlannedLoad())
 	}
-	return min(r.getTestedLoad(now, loadBps)*r.getTestBoost(level)-loadBps, r.getMaxTotalPadding(level))
+	return min(testedBps*r.getTestBoost(level)-loadBps, r.getMaxTotalPadding(level))
 }
 
 // getPadding returns this part's portion of getTotalPadding.

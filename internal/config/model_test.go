@@ -95,10 +95,10 @@ func TestRandomBatchesMatchNaiveModel(t *testing.T) {
 		}
 		model = candidate
 		base := states[len(states)-1-random.IntN(min(len(states), 30))]
-		delta := c.machine.UpdateSince(0, base.revision)
+		delta := c.machine.State().UpdateSince(0, base.revision)
 		require.False(t, delta.GetFull())
 		updated := objectsByID{}.applyUpdate(base.UpdateSince(0, 0)).applyUpdate(delta)
-		require.True(t, maps.Equal(objectsByID{}.applyUpdate(c.machine.UpdateSince(0, 0)), updated), "step %d", step)
+		require.True(t, maps.Equal(objectsByID{}.applyUpdate(c.machine.State().UpdateSince(0, 0)), updated), "step %d", step)
 		states = append(states, c.machine.State())
 	}
 	require.InDelta(t, 1500, len(states), 1000, "both valid and invalid batches must be common")
@@ -106,11 +106,11 @@ func TestRandomBatchesMatchNaiveModel(t *testing.T) {
 
 func TestUpdateIsFullOutsideHistory(t *testing.T) {
 	machine := newTestClient(t).machine
-	require.Nil(t, machine.UpdateSince(0, 2))
-	require.False(t, machine.UpdateSince(0, 1).Full)
-	require.True(t, machine.UpdateSince(0, 0).Full)
-	require.True(t, machine.UpdateSince(0, 3).Full)
-	require.True(t, machine.UpdateSince(1, 2).Full)
+	require.Nil(t, machine.State().UpdateSince(0, 2))
+	require.False(t, machine.State().UpdateSince(0, 1).Full)
+	require.True(t, machine.State().UpdateSince(0, 0).Full)
+	require.True(t, machine.State().UpdateSince(0, 3).Full)
+	require.True(t, machine.State().UpdateSince(1, 2).Full)
 }
 
 func TestHistoryIsBoundedInBytes(t *testing.T) {
@@ -120,6 +120,6 @@ func TestHistoryIsBoundedInBytes(t *testing.T) {
 		_, err := c.sendCommand(newApplyCommand(vasterlinev1.NewPut(&vasterlinev1.Policy{Name: defaultName, Rules: []*vasterlinev1.Rule{rule}})))
 		require.NoError(t, err)
 	}
-	require.True(t, c.machine.UpdateSince(0, 2).Full)
-	require.False(t, c.machine.UpdateSince(0, 20).Full)
+	require.True(t, c.machine.State().UpdateSince(0, 2).Full)
+	require.False(t, c.machine.State().UpdateSince(0, 20).Full)
 }

@@ -15,7 +15,7 @@ func (c *testClient) enrollNode(kind, name string, key int) {
 
 func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
 	c := newTestClient(t)
-	older := c.machine.UpdateSince(0, 0)
+	older := c.machine.State().UpdateSince(0, 0)
 	c.mustApply(`request_id: "kept" ` + putWithMember)
 	for key, name := range []string{"iad", "iad/1", "lhr", "sin"} {
 		c.enrollNode("pop", name, key)
@@ -24,7 +24,7 @@ func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
 	backup := c.machine.State()
 	c.enrollNode("pop", "lhr", 5)
 	c.mustApply(`operations {delete {kind: "site" name: "acme-1"}} operations {set_identity {object {kind: "pop" name: "iad/1"}}}`)
-	newer := c.machine.UpdateSince(0, 0)
+	newer := c.machine.State().UpdateSince(0, 0)
 
 	require.False(t, backup.PrepareRestore(true).IsRestorePending())
 	restored := backup.PrepareRestore(false)

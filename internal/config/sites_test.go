@@ -67,7 +67,7 @@ func TestEdgesAreRevokedSeparatelyOrTogether(t *testing.T) {
 		assert.Equal(t, expected, c.listJoinedEdges(), name)
 		assert.Equal(t, expected[1], c.machine.State().FindToken(NewTokenID(unused.token)) != nil, name)
 
-		newer := c.machine.UpdateSince(0, 0)
+		newer := c.machine.State().UpdateSince(0, 0)
 		require.NoError(t, c.machine.Restore(1, marshalState(t, backup.PrepareRestore(false))))
 		request := &statev1.FinishRestore{RevokedNodeIds: c.machine.State().ListRevokedNodes(newer)}
 		_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})

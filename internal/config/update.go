@@ -49,11 +49,6 @@ func (s *State) UpdateSince(generation uint32, revision uint64) *vasterlinev1.Co
 	return update
 }
 
-// UpdateSince is State.UpdateSince on the newest state.
-func (m *Machine) UpdateSince(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
-	return m.State().UpdateSince(generation, revision)
-}
-
 // PinState returns State.UpdateSince of the newest state, so that several updates lead to one revision.
 func (m *Machine) PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
 	return m.State().UpdateSince

@@ -35,6 +35,7 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 		RootSigner:       apiserver.NewRootSigner(r.options.Credentials),
 		NetworkHandler:   networkHandler,
 		ListSoftware:     r.listSoftware,
+		WaitForReceipt:   r.publisher.WaitForReceipt,
 		ReplicaTransport: r.replicaTransport,
 		Registerer:       r.options.Registerer,
 	})

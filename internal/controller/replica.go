@@ -50,6 +50,7 @@ type Replica struct {
 	history      *history.Store
 	options      Options
 	machine      *config.Machine
+	gate         configGate
 	store        *store.Store
 	planner      *planner.Planner
 	publisher    *publisher.Publisher
@@ -84,9 +85,10 @@ func New(options Options) (*Replica, error) {
 	if r.store, err = r.openStore(); err != nil {
 		return nil, errors.Join(err, r.apiListeners.Close(), r.endpoint.Close())
 	}
+	r.gate.machine = r.machine
 	r.publisher = publisher.New(publisher.Options{
 		Authority: options.Credentials.Authority(),
-		Config:    r.machine,
+		Config:    &r.gate,
 		FindMember: func(nodeID uint64) wire.MemberID {
 			return r.machine.State().FindMemberByNodeID(nodeID)
 		},
@@ -148,8 +150,10 @@ func (r *Replica) runLeader(ctx context.Context, leadership store.Leadership) {
 
 // runPlanner computes routes, and publishes them and the configuration, until ctx ends.
 func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
-	changed := r.machine.Changed()
-	applied := r.machine.UpdateSince(0, 0)
+	changed, state := r.machine.Changed(), r.machine.State()
+	applied := state.UpdateSince(0, 0)
+	r.gate.releaseState(state)
+	defer r.gate.replaceState(nil)
 	r.planner.ApplyConfig(applied)
 	var group errgroup.Group
 	group.Go(func() error {
@@ -159,8 +163,10 @@ func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-			changed = r.machine.Changed()
-			if update := r.machine.UpdateSince(applied.Generation, applied.Revision); update != nil {
+			changed, state = r.machine.Changed(), r.machine.State()
+			if update := state.UpdateSince(applied.Generation, applied.Revision); update != nil {
+				r.planner.PrepareConfig(ctx, update)
+				r.gate.releaseState(state)
 				r.planner.ApplyConfig(update)
 				applied = update
 			}

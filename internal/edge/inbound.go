@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -46,11 +47,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
 			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
-			if sender.members.GetView().IsStandby(sender.memberIndex) { // Its failure was not one of its PoP.
-				for _, uplink := range sender.peers.ListPeers() {
-					uplink.ForgetFailures()
-				}
-			}
+			sender.members.ForgetStandbyFailures(sender.memberIndex, slices.Values(sender.peers.ListPeers()))
 			sender.statusAt, sender.view, r.takeover.updateAt = r.Now(), status.Edges, 0
 			sender.download.announcedDigest = status.SelectDigest(r.node.options.FetchRoutes)
 			sender.peers.RankPeers()

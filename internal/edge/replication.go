@@ -16,9 +16,8 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 	switch {
 	case active.getPeer().Selection().State() == health.Down:
 		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
-		// The second copy is marked as diverted so that it takes the best route too.
 		if other := s.node.standby.Load(); other != nil && other != active {
-			s.sendDivergentCopy(other, treatment|wire.TreatmentDiverted|wire.TreatmentSecondCopy, &packet)
+			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
 		}
 	case standby != nil && treatment&wire.TreatmentDiverted != 0:
 		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, &packet)

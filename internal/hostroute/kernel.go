@@ -22,9 +22,10 @@ type host struct {
 	// device is nil if the TUN device does not exist.
 	device netlink.Link
 	// mainRoutes has one element per next hop. Like addresses, it leaves out those of device.
-	mainRoutes []mainRoute
-	addresses  []hostAddress
-	isUplink   map[int]bool // by link index
+	mainRoutes      []mainRoute
+	addresses       []hostAddress
+	isUplink        map[int]bool // by link index
+	deviceAddresses map[netip.Prefix]bool
 }
 
 type mainRoute struct {
@@ -81,6 +82,7 @@ func (h *host) isDevice(linkIndex int) bool {
 }
 
 func (k *kernel) readAddresses(current *host, installed state) error {
+	current.deviceAddresses = installed.addresses
 	addresses, err := k.handle.AddrList(nil, netlink.FAMILY_ALL)
 	for _, address := range addresses {
 		if current.isDevice(address.LinkIndex) {

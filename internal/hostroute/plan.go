@@ -115,10 +115,16 @@ func (p *planner) planAddresses() {
 	for _, address := range p.config.Addresses {
 		p.addresses[address], hasFamily[getFamily(address.Addr())] = true, true
 	}
-	// A single address may be a virtual one that moves to another router, so it is the second choice.
-	for _, isSingle := range [...]bool{false, true} {
+	preferences := [...]func(netip.Prefix) bool{
+		// The PoPs learn of a new prefix at different times, and drop its packets until then.
+		func(address netip.Prefix) bool { return p.host.deviceAddresses[newHostPrefix(address.Addr())] },
+		// A single address may be a virtual one that moves to another router.
+		func(address netip.Prefix) bool { return !address.IsSingleIP() },
+		netip.Prefix.IsSingleIP,
+	}
+	for _, isPreferred := range preferences {
 		for _, address := range p.host.addresses {
-			if family := getFamily(address.prefix.Addr()); !hasFamily[family] && address.prefix.IsSingleIP() == isSingle && p.isSiteAddress(address) {
+			if family := getFamily(address.prefix.Addr()); !hasFamily[family] && isPreferred(address.prefix) && p.isSiteAddress(address) {
 				p.addresses[newHostPrefix(address.prefix.Addr())], hasFamily[family] = true, true
 			}
 		}

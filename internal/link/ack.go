@@ -116,7 +116,7 @@ func (l *Link) BuildAck(now time.Duration, provider wire.ProviderID) wire.Ack {
 	state.gaps.commit(now, &state.ack)
 	ack := state.ack
 	ack.Provider = provider
-	ack.IsReverseMTULimited, ack.SchedulingDelay = received.size.mayBeMTULimited(), l.monitor.schedulingDelay.get(now)
+	ack.IsReverseMTULimited, ack.SchedulingDelay = received.size.mayBeMTULimited(), l.monitor.GetSchedulingDelay(now)
 	ack.Backlog, ack.IsOverflowing = max(l.lastArrivalAt-l.readAt, 0), l.monitor.hasOverflowedSince(now-staleGapAge)
 	ack.RateGrant, ack.ProbeInterval = uint16(l.monitor.Scheduler.GetGrant(now, &l.account)), l.getAnnouncedProbeInterval(now)
 	if l.monitor.Scheduler.IsOverloaded(now) {

@@ -28,6 +28,8 @@ type check struct {
 	startedAt, lastRoundAt time.Duration
 	// roundTrip is the least of all paths at startedAt, before a stall can inflate it.
 	roundTrip time.Duration
+	// stallAllowance is that of when the check last became unanswered. A later stall of this node cannot explain that.
+	stallAllowance time.Duration
 	// isUnanswered means that two providers are overdue and none acknowledges. isUnresponsive follows after a timeout.
 	isUnanswered, isUnresponsive bool
 }
@@ -39,9 +41,16 @@ func (l *Link) CheckPaths() {
 	}
 }
 
+// ProbeUnlessConfirmed probes the path on provider, unless the peer has acknowledged a datagram sent on it after since. Poll must follow.
+func (l *Link) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderID) {
+	if probed := l.findPath(provider); probed != nil && probed.isAlive() && probed.confirmedAt < since {
+		probed.liveness.needsProbe = true
+	}
+}
+
 // updateCheck acts on overdue acknowledgements and returns the next deadline.
 func (l *Link) updateCheck(now time.Duration) time.Duration {
-	next, wasRunning := Never, l.check.overdue != 0
+	next, wasRunning, wasUnanswered := Never, l.check.overdue != 0, l.check.isUnanswered
 	l.check.overdue, l.check.isUnanswered, l.check.isUnresponsive = 0, false, false
 	for _, current := range l.paths {
 		next = min(next, l.expireExpectations(now, current))
@@ -56,6 +65,9 @@ func (l *Link) updateCheck(now time.Duration) time.Duration {
 				}
 			}
 			l.CheckPaths()
+		}
+		if !wasUnanswered {
+			l.check.stallAllowance = l.getStallAllowance(now)
 		}
 		next = min(next, l.detectPeerFailure(now))
 	} else if wasRunning {
@@ -87,7 +99,9 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 		l.failPath(now, now, current, health.TimedOut, 0)
 	case isUrgent:
 		l.check.overdue.Add(current.provider)
-		l.pool.reportOverdue(now, current.provider, l)
+		if l.isPortEvidence(now, current) {
+			l.pool.reportOverdue(now, current.provider, l)
+		}
 	case current.awaitsAnswer():
 		// The probe for an earlier expectation is still under way.
 	case now-l.lastTrafficAt > time.Second:
@@ -100,16 +114,6 @@ func (l *Link) expireExpectations(now time.Duration, current *path) time.Duratio
 		}
 	}
 	return next
-}
-
-// checkOverdueProbe probes a backbone path once when the peer's scheduled probe on it is overdue. Most
-// failures affect both directions, and this shows one a round trip before an acknowledgement is missed.
-func (l *Link) checkOverdueProbe(now time.Duration, current *path) {
-	state, arrivedAt := &current.liveness, current.inbound.lastArrivalAt
-	overdueAt := arrivedAt + l.peerProbeInterval + l.getNormalMargin()
-	if l.isPeerProbing() && state.overdueSince != arrivedAt && overdueAt <= l.readAt && l.delivers(current) {
-		state.overdueSince, state.needsProbe, state.lastProbeAt = arrivedAt, true, now
-	}
 }
 
 func (l *Link) getMinCheckInterval(now time.Duration) time.Duration {

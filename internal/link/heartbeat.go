@@ -14,7 +14,8 @@ const (
 	pauseInterval = 35 * time.Millisecond
 	// slowHeartbeatInterval applies where no call is at stake.
 	slowHeartbeatInterval = 100 * time.Millisecond
-	// idleHeartbeatInterval applies in a node without any traffic, where heartbeats cause most wake-ups.
+	// idleHeartbeatInterval applies in a node without any traffic, where heartbeats cause most wake-ups,
+	// and in an overload, where they would take the CPU time that must drain the queues.
 	idleHeartbeatInterval = 500 * time.Millisecond
 	// On a link with a round trip over referenceRoundTrip, the sender of traffic also probes a second
 	// provider. Either kind of failure then has its evidence one round trip sooner than from a check.
@@ -86,39 +87,35 @@ func (l *Link) getHeartbeatInterval(now time.Duration, p *path) time.Duration {
 
 func (l *Link) planHeartbeats(now time.Duration, current *path, actions *Actions) {
 	if interval := l.getHeartbeatInterval(now, current); interval != Never {
-		l.planHeartbeat(now, current, current.lastFastRequestAt, interval, actions)
+		l.planHeartbeat(now, current, interval, actions)
 	}
-	if current.carriesExpedited(now) {
-		l.planReferenceProbe(now, current, referenceInterval, actions)
-	} else if current.carriesSteadyTraffic(now) {
-		l.planReferenceProbe(now, current, slowHeartbeatInterval, actions)
+	switch {
+	case current.carriesExpedited(now):
+		l.planReferenceProbes(now, current, referenceInterval, actions)
+	case current.carriesSteadyTraffic(now):
+		l.planReferenceProbes(now, current, slowHeartbeatInterval, actions)
 	}
 }
 
-func (l *Link) planReferenceProbe(now time.Duration, current *path, interval time.Duration, actions *Actions) {
-	reference, lastAt := l.findAlternative(current), time.Duration(0)
-	if reference == current || reference.delay.roundTrip < referenceRoundTrip {
-		return
-	}
-	if l.hasBurstyLoss(now) { // See getRequiredOverdueCount.
-		for _, other := range l.paths {
-			if other != current && other != reference && l.delivers(other) {
-				l.planHeartbeat(now, other, other.lastFastRequestAt, interval, actions)
-				l.planHeartbeat(now, reference, reference.lastFastRequestAt, interval, actions)
-				return
-			}
+// planReferenceProbes probes as many of the best paths other than current as the failure of the peer needs.
+func (l *Link) planReferenceProbes(now time.Duration, current *path, interval time.Duration, actions *Actions) {
+	for probed := ProviderSet(1) << current.provider; probed.Len() < l.getRequiredOverdueCount(now); {
+		reference := l.findAlternative(current)
+		if probed.Contains(reference.provider) {
+			reference = l.findBestPath(now, wire.AnyProvider, probed)
 		}
-	}
-	// Requests on any other provider serve as well.
-	for _, other := range l.paths {
-		if other == reference || other != current && l.delivers(other) {
-			lastAt = max(lastAt, other.lastFastRequestAt)
+		if reference == nil || reference.delay.roundTrip < referenceRoundTrip {
+			return
 		}
+		probed.Add(reference.provider)
+		l.planHeartbeat(now, reference, interval, actions)
 	}
-	l.planHeartbeat(now, reference, lastAt, interval, actions)
 }
 
-func (l *Link) planHeartbeat(now time.Duration, p *path, lastAt, interval time.Duration, actions *Actions) {
+func (l *Link) planHeartbeat(now time.Duration, p *path, interval time.Duration, actions *Actions) {
+	if l.isOverloaded.Load() {
+		interval = idleHeartbeatInterval
+	}
 	// Half a tick of tolerance keeps the rounding of deadlines from lengthening every interval.
 	getDueTime := func(start time.Duration) time.Duration {
 		if interval >= slowHeartbeatInterval {
@@ -127,8 +124,8 @@ func (l *Link) planHeartbeat(now time.Duration, p *path, lastAt, interval time.D
 		return start + interval - Tick/2
 	}
 	switch l.activeAt = now; {
-	case now < getDueTime(lastAt):
-		actions.pollBy(getDueTime(lastAt))
+	case now < getDueTime(p.lastFastRequestAt):
+		actions.pollBy(getDueTime(p.lastFastRequestAt))
 	case l.admitOrRetry(now, scheduler.Request{Priority: scheduler.Detection, DatagramCount: 1}, actions):
 		l.requestAck(now, p, wire.AckFast, actions)
 		actions.pollBy(getDueTime(now))

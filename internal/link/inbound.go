@@ -72,7 +72,8 @@ func (l *Link) RecordReception(now time.Duration, reception *Reception) time.Dur
 	// The missing datagrams were due before this one arrived, which may be long before it is read.
 	if reception.MissingCount != 0 && !l.monitor.hasOverflowedSince(reception.ArrivedAt-staleGapAge) &&
 		header.SendTime.Sub(state.spaceSendTimes[header.Space]).Abs() < staleGapAge {
-		state.gaps.commit(reception.ArrivedAt, &state.ack)
+		state.gaps.commit(now, &state.ack)
+		state.gaps.extendWindow(now, now-reception.ArrivedAt)
 		state.gaps.add(min(reception.MissingCount, maxCountedGap*reception.GapCount), reception.GapCount)
 	}
 	state.spaceSendTimes[header.Space] = header.SendTime

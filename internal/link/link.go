@@ -1,14 +1,7 @@
-// Package link measures the paths between two nodes: liveness, delay, loss and datagram size. It
-// decides when to probe and acknowledge, and which provider to use. PoPs and edges share it.
-//
-// It performs no I/O. Every time is a reading of the node's monotonic clock, whose origin is at
-// least an hour in the past, so that 0 means "long ago".
 package link
 
 import (
-	"iter"
 	"math"
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -35,29 +28,6 @@ type Profile struct {
 	IsMetered bool
 	// IsSpare leaves the return of a peer that is down to the scheduled probes.
 	IsSpare bool
-}
-
-// ProviderSet is a bitmap indexed by provider ID.
-type ProviderSet uint8
-
-// Add inserts provider.
-func (s *ProviderSet) Add(provider wire.ProviderID) { *s |= 1 << provider }
-
-// Contains reports whether provider is in the set. It is false for wire.AnyProvider.
-func (s ProviderSet) Contains(provider wire.ProviderID) bool { return s>>provider&1 != 0 }
-
-// Len returns the number of providers.
-func (s ProviderSet) Len() int { return bits.OnesCount8(uint8(s)) }
-
-// All yields the providers in ascending order.
-func (s ProviderSet) All() iter.Seq[wire.ProviderID] {
-	return func(yield func(wire.ProviderID) bool) {
-		for rest := uint8(s); rest != 0; rest &= rest - 1 {
-			if !yield(wire.ProviderID(bits.TrailingZeros8(rest))) {
-				return
-			}
-		}
-	}
 }
 
 // Link is one node's view of all paths to and from one peer. It is not safe for concurrent use.
@@ -136,19 +106,6 @@ func New(monitor *Monitor, phase time.Duration) *Link {
 	return &Link{monitor: monitor, pool: &monitor.pool, phase: phase}
 }
 
-// ForgetPeerFailures treats the last failure of all paths and the next as first ones. Poll must follow.
-func (l *Link) ForgetPeerFailures(now time.Duration) {
-	l.peerHealth.ForgetFlaps()
-	l.peerHealth.LimitHoldDown(now + health.HoldDown)
-}
-
-// ProbeUnlessConfirmed probes the path on provider, unless the peer has acknowledged a datagram sent on it after since. Poll must follow.
-func (l *Link) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderID) {
-	if probed := l.findPath(provider); probed != nil && probed.isAlive() && probed.confirmedAt < since {
-		probed.liveness.needsProbe = true
-	}
-}
-
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) {
 	if profile.IsLocal && !l.profile.IsLocal {
@@ -213,90 +170,4 @@ func (l *Link) Reset(now time.Duration) {
 	}
 	l.resetAt, l.line = now, line{}
 	l.CheckPaths()
-}
-
-// RecordSend notes wireBytes sent on provider. request is what the customer traffic among them
-// asked for. It returns the time by which Poll must be called.
-func (l *Link) RecordSend(now time.Duration, provider wire.ProviderID, request wire.AckRequest, wireBytes int) time.Duration {
-	sent := l.findPath(provider)
-	if sent == nil {
-		return Never
-	}
-	sent.sentBytes += uint64(wireBytes)
-	if request == wire.AckNone {
-		return Never
-	}
-	deadline := min(l.expectAck(now, sent, request), l.recordTraffic(now, sent, request == wire.AckFast))
-	// A sequence space that loses every datagram shows no counter gap, so large traffic needs probes of its own.
-	if wireBytes > maxSmallSize && l.delivers(sent) {
-		sent.requestSizeProbes(now, true)
-		deadline = min(deadline, sent.getNextSizeProbeTime())
-	}
-	return deadline
-}
-
-// HandleAcks processes the acknowledgements of providers, which arrived together on provider
-// arrival. It returns the time by which Poll must be called.
-func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers ProviderSet, acks *[wire.MaxProviders]wire.Ack) time.Duration {
-	pollAt := Never
-	for provider := range providers.All() {
-		acked, ack := l.findPath(provider), acks[provider]
-		if acked == nil {
-			continue
-		}
-		l.account.SetGrant(int(ack.RateGrant))
-		pollAt = min(pollAt, l.handleAck(now, arrival, acked, ack))
-		if state := &acked.liveness; state.isPeerPortDown != ack.IsPortDown || state.isPeerPortHeldDown != ack.IsPortHeldDown {
-			state.isPeerPortDown, state.isPeerPortHeldDown, pollAt = ack.IsPortDown, ack.IsPortHeldDown, now
-		}
-	}
-	if providers.Len() < 2 {
-		return pollAt
-	}
-	for _, examined := range l.paths {
-		ack := &acks[examined.provider]
-		if !providers.Contains(examined.provider) || ack.Backlog >= wire.MaxAckDuration {
-			continue
-		}
-		// What was sent until missingUntil was due before a datagram that has arrived on another path.
-		var missingUntil time.Duration
-		for _, other := range l.paths {
-			if other != examined && providers.Contains(other.provider) && other.isAlive() && acks[other.provider].SendTime == other.lastAck.SendTime {
-				missingUntil = max(missingUntil, other.confirmedAt+other.delay.getBase().Sub(examined.delay.getBase()))
-			}
-		}
-		if l.detectPathFailure(now, missingUntil-ack.Backlog, examined) {
-			pollAt = now
-		}
-	}
-	return pollAt
-}
-
-func (l *Link) handleAck(now time.Duration, arrival wire.ProviderID, acked *path, ack wire.Ack) time.Duration {
-	age := wire.NewTimestamp(now).Sub(ack.SendTime)
-	// The peer repeats its last acknowledgement while a path is down, and timestamps wrap.
-	if ack.SendTime == acked.lastAck.SendTime || age < 0 || age > maxAckAge || now-age <= acked.confirmedAt {
-		return Never
-	}
-	sentAt, previousState := now-age, l.getState(now, acked)
-	l.peerSchedulingDelay, l.isPeerOverflowing = ack.SchedulingDelay, ack.IsOverflowing
-	l.peerProbeInterval = ack.ProbeInterval
-	// The path lost nothing: the peer was late, or the opposite direction failed.
-	if !acked.isAlive() && ack.IsUninterrupted && sentAt+time.Microsecond >= acked.liveness.suspectedAt {
-		l.peerHealth.CancelFailure()
-		acked.liveness.health.CancelFailure()
-	}
-	wasInterrupted := l.confirmPath(now, sentAt, acked)
-	acked.confirmedAt = sentAt
-	previousCopyCount := l.line.repairCopyCount
-	isFull := l.recordDelivery(now, acked, &ack, wasInterrupted)
-	l.evaluateSizeProbe(now, acked, &ack)
-	// A peer that overflows counts no gaps, so its samples would clear a lossy path.
-	needsPoll := !wasInterrupted && !isFull && !ack.IsOverflowing && l.addLossSamples(now, acked, ack)
-	acked.lastAck = ack
-	l.addDelaySample(now, acked, arrival, ack.ReceiveTime-ack.SendTime)
-	if needsPoll || l.line.repairCopyCount != previousCopyCount || l.check.isUnresponsive || l.check.overdue.Contains(ack.Provider) || l.getState(now, acked) != previousState {
-		return now
-	}
-	return acked.getNextSizeProbeTime()
 }

@@ -31,26 +31,8 @@ const (
 	expectationSpacing = 10 * time.Millisecond
 	// An acknowledgement is overdue at least this long after it was due.
 	urgentMargin, normalMargin = 15 * time.Millisecond, 60 * time.Millisecond
-
-	// A path is down when it has missed minMissingCount datagrams, the first of them for longer
-	// than maxJitter. For burstMemory after a burst of loss it takes burstMissingCount, which
-	// bursts of 4 on average reach once in 100,000 times.
-	maxJitter                          = 40 * time.Millisecond
-	minMissingCount, burstMissingCount = 3, 40
-	burstMemory                        = 30 * time.Second
-
-	// maxStall is how long a peer may go without acknowledging anything before it can be down.
-	maxStall = 750 * time.Millisecond
-)
-
-// peerTimeouts holds how long after its acknowledgements are overdue a peer is unresponsive, and down.
-type peerTimeouts struct{ unresponsive, down time.Duration }
-
-// The silence of an access link needs no notice to cross the backbone, which leaves more of the same gap
-// for detection. An idle one has no recent acknowledgement, so maxStall does not protect it.
-var (
-	backboneTimeouts = peerTimeouts{20 * time.Millisecond, 100 * time.Millisecond}
-	accessTimeouts   = peerTimeouts{80 * time.Millisecond, 200 * time.Millisecond}
+	// A datagram that is missing for longer than maxJitter is lost.
+	maxJitter = 40 * time.Millisecond
 )
 
 // liveness decides whether an outbound path delivers.
@@ -61,6 +43,8 @@ type liveness struct {
 	suspectedAt, downAt time.Duration
 	// expectations are in order of sentAt.
 	expectations []expectation
+	// isMissing means that another provider has overtaken an urgent datagram, and no later one has arrived.
+	isMissing bool
 	// overdueSince is the last arrival before the latest overdue probe of the peer.
 	overdueSince time.Duration
 	// needsProbe and burstLength are for the next Poll.
@@ -124,10 +108,11 @@ func (l *Link) getDeadline(expected expectation) time.Duration {
 func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupted bool) {
 	state := &acked.liveness
 	if oldest, ok := state.findUrgent(0); ok && oldest.sentAt <= sentAt {
-		l.ackTimer.addSample(now - oldest.dueAt)
+		// A stall of this node would add a sample for each waiting acknowledgement, and readAt already covers it.
+		l.ackTimer.addSample(min(now, l.lastArrivalAt+toleratedSchedulingDelay) - oldest.dueAt)
 	}
 	state.expectations = slices.DeleteFunc(state.expectations, func(e expectation) bool { return e.sentAt <= sentAt+time.Microsecond })
-	if l.check.overdue == 0 {
+	if state.isMissing = false; l.check.overdue == 0 {
 		state.cancelRefusedProbes()
 	}
 	if l.check.isUnresponsive {
@@ -161,6 +146,25 @@ func (s *liveness) findUrgent(start time.Duration) (expectation, bool) {
 	return expectation{}, false
 }
 
+// compareProviders takes acknowledgements that the peer built together. It reports whether the link must be polled.
+func (l *Link) compareProviders(now time.Duration, providers ProviderSet, acks *[wire.MaxProviders]wire.Ack) (needsPoll bool) {
+	for _, examined := range l.paths {
+		ack := &acks[examined.provider]
+		if !providers.Contains(examined.provider) || ack.Backlog >= wire.MaxAckDuration {
+			continue
+		}
+		// What was sent until missingUntil was due before a datagram that has arrived on another path.
+		var missingUntil time.Duration
+		for _, other := range l.paths {
+			if other != examined && providers.Contains(other.provider) && other.isAlive() && acks[other.provider].SendTime == other.lastAck.SendTime {
+				missingUntil = max(missingUntil, other.confirmedAt+other.delay.getBase().Sub(examined.delay.getBase()))
+			}
+		}
+		needsPoll = l.detectPathFailure(now, missingUntil-ack.Backlog, examined) || needsPoll
+	}
+	return needsPoll
+}
+
 // detectPathFailure acts on the peer's word that the unacknowledged datagrams sent until missingUntil have
 // not arrived. It reports whether the link must be polled.
 func (l *Link) detectPathFailure(now, missingUntil time.Duration, examined *path) bool {
@@ -173,6 +177,7 @@ func (l *Link) detectPathFailure(now, missingUntil time.Duration, examined *path
 			missingCount += expected.urgentCount
 		}
 	}
+	state.isMissing = missingCount > 0
 	requiredCount := minMissingCount
 	if missingCount > 1 && l.hasBurstyLoss(now) {
 		requiredCount, state.burstLength = burstMissingCount, max(burstMissingCount-sentCount, 0)
@@ -181,48 +186,10 @@ func (l *Link) detectPathFailure(now, missingUntil time.Duration, examined *path
 		return state.burstLength > 0
 	}
 	l.failPath(now, first.sentAt, examined, health.Overtaken, health.MinFlapDuration)
-	l.pool.reportFailure(now, first.sentAt, examined.provider, l)
+	if l.isPortEvidence(first.sentAt, examined) {
+		l.pool.reportFailure(now, first.sentAt, examined.provider, l)
+	}
 	return true
-}
-
-// detectPeerFailure decides whether the peer is unresponsive or down, and returns when that may next change.
-func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
-	overdueAt, aliveCount, overdueCount := Never, 0, 0
-	for _, current := range l.paths {
-		if !current.isAlive() {
-			continue
-		}
-		aliveCount++
-		if expected, ok := current.liveness.findUrgent(l.confirmedAt + time.Microsecond); ok && l.getDeadline(expected) <= l.readAt {
-			overdueAt, overdueCount = min(overdueAt, l.getDeadline(expected)), overdueCount+1
-		}
-	}
-	if l.check.isUnanswered = overdueCount >= min(aliveCount, l.getRequiredOverdueCount(now)); !l.check.isUnanswered {
-		return Never
-	}
-	timeouts := accessTimeouts
-	if l.profile.Backbone {
-		timeouts = backboneTimeouts
-	}
-	// A node that was paused starts its check late, and has yet to give the peer time to answer.
-	overdueAt = max(overdueAt, l.check.startedAt)
-	unresponsiveAt, downAt := overdueAt+max(timeouts.unresponsive, l.getStallAllowance(now)), Never
-	// At the onset of jitter, acknowledgements are late but keep coming.
-	unresponsiveAt = max(unresponsiveAt, l.lastAckAt+ackDelays[wire.AckFast]+maxJitter)
-	if overdueCount == aliveCount {
-		downAt = max(overdueAt+timeouts.down, min(l.lastAckAt, overdueAt)+maxStall)
-	}
-	switch {
-	case downAt <= l.readAt:
-		for _, failed := range l.paths {
-			l.failPath(now, overdueAt, failed, health.TimedOut, health.MinFlapDuration)
-		}
-		return Never
-	case unresponsiveAt <= l.readAt:
-		l.check.isUnresponsive = true
-		return downAt
-	}
-	return min(unresponsiveAt, downAt)
 }
 
 func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, reason health.Reason, retryDuration time.Duration) {
@@ -244,47 +211,3 @@ func (l *Link) failPath(now, suspectedAt time.Duration, failed *path, reason hea
 		}
 	}
 }
-
-func (p *path) isAlive() bool { return !p.liveness.health.IsDown() }
-
-func (l *Link) hasAlivePath() bool {
-	return slices.ContainsFunc(l.paths, (*path).isAlive)
-}
-
-// detectBurst notes whether p has lost consecutive datagrams, in either direction.
-func (l *Link) detectBurst(now time.Duration, p *path, samples lossSamples) {
-	if samples.gapCount > 0 && samples.lostCount > samples.gapCount && l.getState(now, p) == health.Healthy {
-		l.getBurstTime().store(now)
-	}
-}
-
-func (l *Link) hasBurstyLoss(now time.Duration) bool {
-	return now-l.getBurstTime().load() < burstMemory
-}
-
-// getRequiredOverdueCount returns how many providers must be overdue before the peer is in doubt. A burst
-// silences one for long enough that a single lost probe on another would otherwise do.
-func (l *Link) getRequiredOverdueCount(now time.Duration) int {
-	if l.hasBurstyLoss(now) {
-		return 3
-	}
-	return 2
-}
-
-// getConfirmationTime returns when a path that is down can no longer be a false alarm.
-func (p *path) getConfirmationTime() time.Duration {
-	if p.isProbeOverdue() {
-		return p.liveness.downAt // The silence has already confirmed it.
-	}
-	return p.liveness.downAt + p.delay.roundTrip + health.FalseAlarmDuration
-}
-
-// isProbeOverdue reports whether nothing has arrived since checkOverdueProbe last asked for a probe.
-func (p *path) isProbeOverdue() bool {
-	return p.liveness.overdueSince != 0 && p.liveness.overdueSince == p.inbound.lastArrivalAt
-}
-
-func (p *path) awaitsAnswer() bool { return p.liveness.lastProbeAt > p.confirmedAt+time.Microsecond }
-
-// isSuspect is Measurement.IsSuspect.
-func (p *path) isSuspect() bool { return p.isProbeOverdue() && p.awaitsAnswer() }

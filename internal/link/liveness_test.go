@@ -58,6 +58,26 @@ func TestPathFailsOnlyWhenALaterDatagramHasOvertakenIt(t *testing.T) {
 	}
 }
 
+func TestIdlePathIsAvoidedWhileItsCheckProbeIsOvertaken(t *testing.T) {
+	const probedAt, now = lastDeliveryAt + 20*time.Millisecond, lastDeliveryAt + 70*time.Millisecond
+	checked := newOverdueLink()
+	idle := checked.paths[1]
+	checked.requestAck(probedAt, idle, wire.AckImmediate, &Actions{})
+	checked.acknowledgeBoth(now, 0, now, lastDeliveryAt)
+	assert.Equal(t, health.MissedProbe, checked.getReason(now, idle))
+	checked.acknowledgeBoth(now+Tick, 0, now+Tick, now+Tick)
+	assert.Equal(t, health.NoFault, checked.getReason(now+Tick, idle))
+}
+
+func TestAcknowledgementsThatAreReadLateDoNotRaiseTheMargin(t *testing.T) {
+	stalled := newOverdueLink()
+	for index := range time.Duration(3) {
+		stalled.lastArrivalAt = lastDeliveryAt + (index+1)*20*time.Millisecond
+		stalled.acknowledgeBoth(lastDeliveryAt+maxSchedulingDelay, 0, stalled.lastArrivalAt, lastDeliveryAt)
+	}
+	assert.Equal(t, urgentMargin, stalled.ackTimer.getMargin())
+}
+
 func TestSilenceFollowsSchedulingDelayAndTheVerdictOnlyUnreadInput(t *testing.T) {
 	measureTimeouts := func(delay, backlog time.Duration) (timeouts peerTimeouts) {
 		unresponsive, now := newOverdueLink(), lastDeliveryAt+60*time.Millisecond

@@ -62,9 +62,25 @@ func (l *Link) informSiblings(now time.Duration, source *path) {
 	prior := wire.LossPrior{Scope: wire.ScopeManyPaths, IsRecovery: source.loss.logOdds < imminentLogOdds}
 	concernsAll := prior.IsRecovery || source.carriesExpedited(now) || source.loss.priors.getPortScope(false) == wire.ScopeFewPaths
 	for _, sibling := range l.paths {
-		if state := &sibling.loss; sibling != source && (concernsAll || state.priors != lossPriors{}) {
-			state.linkPrior, state.linkPriorAt = prior, now
-			l.updateLossState(now, sibling, lossSamples{}, state.priors.peerPort)
+		if sibling != source && (concernsAll || sibling.loss.priors != lossPriors{}) {
+			l.setLinkPrior(now, sibling, prior)
+		}
+	}
+}
+
+func (l *Link) setLinkPrior(now time.Duration, p *path, prior wire.LossPrior) {
+	p.loss.linkPrior, p.loss.linkPriorAt = prior, now
+	l.updateLossState(now, p, lossSamples{}, p.loss.priors.peerPort)
+}
+
+// SuspectPaths tests the paths that another link between the same PoPs has found faulty. Poll must follow.
+func (l *Link) SuspectPaths(now time.Duration, lossy, mtuLimited ProviderSet) {
+	for _, suspect := range l.paths {
+		if lossy.Contains(suspect.provider) && !suspect.loss.isLossy {
+			l.setLinkPrior(now, suspect, wire.LossPrior{Scope: wire.ScopeManyPaths})
+		}
+		if mtuLimited.Contains(suspect.provider) && !suspect.size.isMTULimited() {
+			suspect.requestSizeProbes(now, true)
 		}
 	}
 }
@@ -105,4 +121,11 @@ func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ac
 	if !l.profile.Backbone || state.logOdds < 0 {
 		state.expire(now)
 	}
+}
+
+func (l *Link) getCorrelators(p *path) *portCorrelators {
+	if l.profile.Backbone {
+		return &l.pool.ports[p.provider].backbone
+	}
+	return &l.pool.ports[p.provider].access
 }

@@ -28,6 +28,8 @@ type lossCorrelator struct {
 	mutex     sync.Mutex
 	startedAt time.Duration
 	prior     wire.LossPrior
+	// hasProvenPath is set once a path is retested in order to end the prior.
+	hasProvenPath bool
 	// gapRate is that of the first path after its change.
 	gapRate        float64
 	logLikelihoods [len(changedFractions)]float64
@@ -61,8 +63,21 @@ func (s *lossCorrelator) start(now time.Duration, source *lossDetector) {
 	}
 	s.startedAt, s.prior = now, wire.LossPrior{Scope: wire.ScopeManyPaths, IsRecovery: !source.isLossy}
 	s.gapRate = source.filter.getGapRate(selectLevels(source.isLossy))
+	s.hasProvenPath = false
 	clear(s.logLikelihoods[:])
 	s.endsAt.store(now + priorLifetime)
+}
+
+// claimProvenPath returns true once for each prior for loss. One that an inbound path has started would
+// otherwise outlast a short fault, because only outbound paths are retested.
+func (s *lossCorrelator) claimProvenPath(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now >= s.endsAt.load() || s.prior.IsRecovery || s.hasProvenPath {
+		return false
+	}
+	s.hasProvenPath = true
+	return true
 }
 
 // prolong keeps a correlator running for as long as it finds changes.

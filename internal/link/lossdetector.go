@@ -43,7 +43,8 @@ type lossDetector struct {
 	isLossy, isSuspect bool
 	// isUnconfirmed means that the path is lossy, and that no correlator predicted that or has followed it.
 	isUnconfirmed bool
-	// isProven means that the path is lossy by its own samples alone, and has started a correlator.
+	// isProven means that the path is lossy by its own samples alone, and has started a correlator, or that it
+	// was the first lossy path of a correlator to have a gap.
 	isProven  bool
 	lastGapAt time.Duration
 	vote      correlationVote
@@ -86,6 +87,9 @@ func (v *lossDetector) addSamples(now time.Duration, samples lossSamples, contex
 	if v.isUnconfirmed && v.logOdds >= correlationLogOdds+priorLogOdds*float64(v.priors.link.GetScope(false)) {
 		v.isUnconfirmed, v.isProven = false, true
 		context.port.start(now, v)
+	}
+	if v.isLossy && hasGap && context.correlator.claimProvenPath(now) {
+		v.isProven = true
 	}
 	return hasChanged
 }

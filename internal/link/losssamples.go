@@ -6,8 +6,8 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// A datagram that is overtaken has one to two reorderWindows to arrive.
-const reorderWindow = 5 * time.Millisecond
+// A datagram that is overtaken has one to two reorderWindows to be read, and up to maxReadLag more on a late node.
+const reorderWindow, maxReadLag = 5 * time.Millisecond, 50 * time.Millisecond
 
 // pendingGaps holds a receiver's counter gaps until reordering can no longer explain them.
 type pendingGaps struct {
@@ -24,6 +24,14 @@ func (g *pendingGaps) add(missingCount, gapCount int) {
 		window = &g.previous
 	}
 	window.lostCount += float64(missingCount)
+}
+
+// extendWindow precedes add, for a datagram that was read lag after its arrival. GRO can append an expedited
+// datagram to an ordinary one, whose socket a late node reads after the whole backlog of expedited ones.
+func (g *pendingGaps) extendWindow(now, lag time.Duration) {
+	if g.current == (lossSamples{}) {
+		g.windowEnd = max(g.windowEnd, now+min(lag, maxReadLag))
+	}
 }
 
 // commit adds the gaps that are old enough to ack.

@@ -50,15 +50,15 @@ func (p *path) mayLoseCalls(now time.Duration) bool {
 	return !p.loss.isLossy && now-p.lastExpeditedAt < time.Second
 }
 
-// probePriority orders the tests that compete for the scheduler.
-type probePriority struct {
+// testPriority orders the tests that compete for the scheduler.
+type testPriority struct {
 	// risk is the log odds that the path's state is wrong, weighted by the cost of that.
 	risk float64
 	// isRoutine marks a test that goes on for as long as any loss does.
 	isRoutine bool
 }
 
-func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority, actions *Actions) bool {
+func (l *Link) admitBurst(now time.Duration, p *path, priority testPriority, actions *Actions) bool {
 	if l.admitsProbes != nil && !l.admitsProbes(now, p.provider) {
 		actions.pollBy(RoundUpToSlowTick(now))
 		return false
@@ -73,6 +73,7 @@ func (l *Link) admitBurst(now time.Duration, p *path, priority probePriority, ac
 
 func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
 	l.planFill(now, current, actions)
+	l.planOneWayTest(now, current, actions)
 	// The tests of all idle links between members would take the rate that the reported links need.
 	if l.isSeldomProbed() && now-l.lastTrafficAt > priorLifetime && (current.loss.isLossy || current.loss.isSuspect) {
 		current.loss = lossTest{}
@@ -96,6 +97,24 @@ func (l *Link) planFill(now time.Duration, current *path, actions *Actions) {
 		actions.addBurst(current.provider, fullCount, wire.AckNone)
 	default:
 		actions.addBurst(current.provider, baseCount, wire.AckNone)
+	}
+}
+
+// planOneWayTest gives samples to the receivers of all links without acknowledgements, on the providers on which calls
+// depend on such a link. No gap can start a test there, and the calls would find the lossy paths one after another.
+func (l *Link) planOneWayTest(now time.Duration, current *path, actions *Actions) {
+	// Calls stay on a link that has just failed until its notice reaches their ingress.
+	if !l.profile.Backbone || l.selection.State() != health.Down || now-current.liveness.downAt < maxStall {
+		return
+	}
+	callAt := &l.pool.ports[current.provider].oneWayCallAt
+	if current.carriesExpedited(now) {
+		callAt.storeCoarsely(now)
+	}
+	if now-callAt.load() < lossMemory && actions.isDue(now, current.loss.lastBurstAt, SlowTick) &&
+		l.admitBurst(now, current, testPriority{risk: cleanLogOdds}, actions) {
+		current.loss.lastBurstAt = now
+		actions.addBurst(current.provider, testBurstLength, wire.AckNone)
 	}
 }
 
@@ -132,27 +151,27 @@ func (l *Link) planRefresh(now time.Duration, current *path, actions *Actions) {
 
 // getTestPriority ranks p by the odds that its state is wrong, and by what that would cost. It needs no
 // more probes once those in flight would settle the question by arriving.
-func (l *Link) getTestPriority(now time.Duration, p *path) (priority probePriority, needsProbes bool) {
+func (l *Link) getTestPriority(now time.Duration, p *path) (priority testPriority, needsProbes bool) {
 	state := &p.loss
 	projectedLogOdds := state.filter.projectLogOdds(state.inFlightCount)
 	isProbablyClean := state.logOdds < doubtLogOdds && state.priors == lossPriors{}
 	switch {
 	case state.isUnconfirmed:
-		return probePriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-priorLogOdds
+		return testPriority{risk: projectedLogOdds}, projectedLogOdds > state.logOdds-priorLogOdds
 	case state.isLossy: // Each clean round trip doubles the distance from retestLogOdds.
 		hasSubstitute := !l.profile.Backbone && l.selection.State() > health.Lossy
-		priority = probePriority{-state.logOdds, state.logOdds > recoveringLogOdds || hasSubstitute}
+		priority = testPriority{-state.logOdds, state.logOdds > recoveringLogOdds || hasSubstitute}
 		if state.canEndPrior() {
-			priority = probePriority{risk: callRisk}
+			priority = testPriority{risk: callRisk}
 		}
 		return priority, projectedLogOdds > max(2*state.logOdds-retestLogOdds, state.getRecoveryLogOdds(!l.profile.Backbone)-1)
 	case p.mayLoseCalls(now):
 		// Otherwise background loss on many paths with calls would hold the node at its ceiling.
 		backgroundAt := l.pool.backgroundLossAt.load()
 		hasBackgroundElsewhere := now-backgroundAt < lossMemory && backgroundAt != state.backgroundLossAt
-		return probePriority{projectedLogOdds + callRisk, isProbablyClean && hasBackgroundElsewhere}, projectedLogOdds > cleanLogOdds
+		return testPriority{projectedLogOdds + callRisk, isProbablyClean && hasBackgroundElsewhere}, projectedLogOdds > cleanLogOdds
 	}
-	return probePriority{projectedLogOdds, isProbablyClean}, projectedLogOdds > negligibleLogOdds
+	return testPriority{projectedLogOdds, isProbablyClean}, projectedLogOdds > negligibleLogOdds
 }
 
 // isTestAllowed keeps the thousands of access links of a lossy provider from all testing it. They

@@ -11,8 +11,8 @@ import (
 type Measurement struct {
 	Provider wire.ProviderID
 	// State is health.Down only once the failure cannot be a false alarm, so that one causes no epoch.
-	Quality health.State
-	Reason  health.Reason
+	State  health.State
+	Reason health.Reason
 	// IsSuspect means that the peer's probe is overdue on the path, and no probe has been answered since.
 	IsSuspect bool
 	// RawDelay is the base delay, the offset between the two clocks included.
@@ -48,7 +48,7 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 		reason := l.getConfirmedReason(now, current)
 		measurements = append(measurements, Measurement{
 			Provider:        current.provider,
-			Quality:         reason.State(),
+			State:           reason.State(),
 			Reason:          reason,
 			IsSuspect:       current.isSuspect(),
 			RawDelay:        current.delay.getConfirmedBase(),
@@ -71,11 +71,4 @@ func (l *Link) AppendMeasurements(now time.Duration, measurements []Measurement)
 // isStillHeard ignores the datagrams that were in flight when both directions failed.
 func (p *path) isStillHeard(now time.Duration) bool {
 	return p.inbound.isHeard(now) && p.inbound.lastReceivedAt > p.liveness.downAt
-}
-
-func (l *Link) getConfirmedReason(now time.Duration, p *path) health.Reason {
-	if !p.isAlive() && now < p.getConfirmationTime() && !l.isPortDown(p) && l.hasAlivePath() {
-		return l.getWorkingReason(now, p)
-	}
-	return l.getReason(now, p)
 }

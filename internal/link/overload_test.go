@@ -29,6 +29,22 @@ func TestOverflowIsNotPathLossHoweverLateItsGapIsRead(t *testing.T) {
 	}
 }
 
+func TestDatagramThatIsReadAfterABacklogIsNotLost(t *testing.T) {
+	const start, readAt = time.Hour, time.Hour + 40*time.Millisecond
+	receiver := New(&Monitor{}, 0)
+	receiver.SetProviders(1, 0)
+	receiveDatagram := func(now, arrivedAt time.Duration, missingCount int) {
+		header := wire.Header{SendTime: wire.NewTimestamp(arrivedAt)}
+		receiver.RecordReception(now, &Reception{Header: header, ArrivedAt: arrivedAt, DatagramCount: 1, MissingCount: missingCount, GapCount: max(missingCount, 0)})
+		assert.Zero(t, receiver.BuildAck(now, 0).GapCount)
+	}
+	receiveDatagram(start, start, 0)
+	receiveDatagram(readAt, start+Tick, 1)
+	receiveDatagram(readAt, readAt, 0)
+	receiveDatagram(readAt+4*Tick, start+Tick, -1)
+	receiveDatagram(start+time.Second, start+time.Second, 0)
+}
+
 // The peer answers only now and then, so each of its answers is followed by another check.
 func TestRepeatedChecksStayWithinThePeersGrant(t *testing.T) {
 	const start, duration = time.Hour, time.Minute
@@ -65,4 +81,23 @@ func TestPeerThatDiesDuringAnOverloadIsDownWithinASecond(t *testing.T) {
 		dying.Poll(now, now, &Actions{})
 	}
 	assert.False(t, dying.hasAlivePath())
+}
+
+func TestOverloadSlowsHeartbeats(t *testing.T) {
+	const start, duration = time.Hour, 2 * time.Second
+	for peerDelay, interval := range map[time.Duration]time.Duration{0: portHeartbeatInterval, overloadDelay: idleHeartbeatInterval} {
+		probed, probeCount := New(&Monitor{}, 0), 0
+		probed.SetProviders(bothProviders, 0)
+		probed.SetHeartbeat(PortHeartbeat)
+		probed.monitor.expeditedAt.store(start)
+		for now := start; now < start+duration; now += Tick {
+			var actions Actions
+			probed.acknowledgeBoth(now, 0, now, now)
+			probed.peerSchedulingDelay = peerDelay
+			if probed.Poll(now, now, &actions); actions.Probes[0].Request == wire.AckFast {
+				probeCount++
+			}
+		}
+		assert.EqualValues(t, duration/interval, probeCount)
+	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,9 +19,11 @@ const (
 	selectionMTULimitedShift = 8
 	selectionFirstShift      = 16
 	selectionSecondShift     = 20
-	selectionQualityShift    = 24
+	selectionStateShift      = 24
 	selectionHeldShift       = 32
 	selectionRepairShift     = 42
+	selectionSplitShift      = 48
+	selectionDeliveringShift = 56
 	selectionProbeOverdue    = 1 << 28
 	selectionUnresponsive    = 1 << 29
 	selectionInDoubt         = 1 << 30
@@ -29,7 +32,7 @@ const (
 )
 
 // State returns the state of the link's best path.
-func (s Selection) State() health.State { return health.State(s >> selectionQualityShift & 15) }
+func (s Selection) State() health.State { return health.State(s >> selectionStateShift & 15) }
 
 // IsPeerRecovering reports whether the hold-down after a failure of all paths is running. That of a
 // single path is no reason to avoid the peer.
@@ -71,72 +74,19 @@ func (s Selection) IsHeldDown(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionHeldShift).Contains(provider)
 }
 
+// DeliversSplitPackets reports whether the path on provider is avoided only because it drops full-size datagrams.
+func (s Selection) DeliversSplitPackets(provider wire.ProviderID) bool {
+	return ProviderSet(s >> selectionSplitShift).Contains(provider)
+}
+
+// IsDelivering reports whether the path on provider carries packets, even if it is lossy or avoided.
+func (s Selection) IsDelivering(provider wire.ProviderID) bool {
+	return ProviderSet(s >> selectionDeliveringShift).Contains(provider)
+}
+
 // IsMTULimited reports whether the path on provider may drop full-size datagrams.
 func (s Selection) IsMTULimited(provider wire.ProviderID) bool {
 	return ProviderSet(s >> selectionMTULimitedShift).Contains(provider)
-}
-
-// AvoidOverloadedPath moves calls off a path whose queue overflows, for as long as the controller
-// needs to plan within its capacity. It starts no hold-down.
-func (l *Link) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) {
-	const replanDuration = 700 * time.Millisecond
-	if overloaded := l.findPath(provider); overloaded != nil && overloaded.carriesExpedited(now) {
-		overloaded.overloadedUntil = now + replanDuration
-	}
-}
-
-func (l *Link) delivers(p *path) bool { return p.isAlive() && !l.isPortDown(p) }
-
-// isPortDown reports whether the port at either end of p is known to be down.
-func (l *Link) isPortDown(p *path) bool {
-	return l.pool.IsPortDown(p.provider) || p.liveness.isPeerPortDown
-}
-
-func (l *Link) getReleaseTime(p *path) time.Duration {
-	return max(p.liveness.health.ReleaseTime(), l.peerHealth.ReleaseTime(), l.pool.ports[p.provider].releaseAt.load())
-}
-
-func (l *Link) getState(now time.Duration, p *path) health.State { return l.getReason(now, p).State() }
-
-// getReason returns the worst that any detector knows of p.
-func (l *Link) getReason(now time.Duration, p *path) health.Reason {
-	switch {
-	case !p.isAlive():
-		return p.liveness.health.GetReason(now)
-	case l.isPortDown(p):
-		return health.PortDown
-	}
-	return l.getWorkingReason(now, p)
-}
-
-func (l *Link) getWorkingReason(now time.Duration, p *path) health.Reason {
-	switch {
-	case p.dropsData():
-		return health.DropsData
-	case l.isLossy(p):
-		return health.PacketLoss
-	case p.size.isMTULimited():
-		return health.SmallMTU
-	case now < l.getReleaseTime(p):
-		return health.HeldDown
-	case p.isDrained:
-		return health.Drained
-	case p.liveness.isPeerPortHeldDown:
-		return health.PortHeldDown
-	case now < p.delay.stepEnd:
-		return health.DelayStep
-	case now < p.overloadedUntil:
-		return health.Congested
-	case now < p.loss.avoidUntil, (p.size.mayBeMTULimited() || p.isSuspect() || l.isUnverified(p)) && !p.carriesExpedited(now):
-		return health.MissedProbe
-	}
-	return health.NoFault
-}
-
-// isUnverified stands in for path.isSuspect where the peer sends no probes. The path may have failed long ago, and
-// the verdict takes up to four round trips of the slowest provider.
-func (l *Link) isUnverified(p *path) bool {
-	return l.isSeldomProbed() && l.check.overdue.Contains(p.provider)
 }
 
 // updateSelection chooses the providers, and returns when time alone next changes the choice.
@@ -150,16 +100,24 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 		// Links start on different providers, or all sites of a PoP would crowd onto the first.
 		incumbent = l.paths[int(l.phase%time.Duration(len(l.paths)))].provider
 	}
-	first := l.findBestPath(now, incumbent, nil)
-	second := l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), first)
+	first := l.findBestPath(now, incumbent, 0)
+	second := cmp.Or(l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), 1<<first.provider), first)
 	state, next := l.getState(now, first), Never
-	var acceptable, mtuLimited, held, overdue ProviderSet
+	var acceptable, mtuLimited, split, held, delivering, overdue ProviderSet
 	for _, current := range l.paths {
-		switch l.getState(now, current) {
+		currentState := l.getState(now, current)
+		if currentState > health.Suspect {
+			delivering.Add(current.provider)
+		}
+		switch currentState {
 		case state:
 			acceptable.Add(current.provider)
 		case health.Recovering:
 			held.Add(current.provider)
+		case health.MTULimited:
+			if l.getPreferenceReason(now, current) >= health.MissedProbe {
+				split.Add(current.provider)
+			}
 		}
 		if l.needsSmallDatagrams(now, current) {
 			mtuLimited.Add(current.provider)
@@ -173,9 +131,9 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 			}
 		}
 	}
-	l.selection = Selection(acceptable) | Selection(mtuLimited)<<selectionMTULimitedShift |
-		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift |
-		Selection(state)<<selectionQualityShift | Selection(held)<<selectionHeldShift | Selection(l.line.repairCopyCount)<<selectionRepairShift
+	l.selection = Selection(acceptable) | Selection(mtuLimited)<<selectionMTULimitedShift | Selection(split)<<selectionSplitShift |
+		Selection(first.provider)<<selectionFirstShift | Selection(second.provider)<<selectionSecondShift | Selection(delivering)<<selectionDeliveringShift |
+		Selection(state)<<selectionStateShift | Selection(held)<<selectionHeldShift | Selection(l.line.repairCopyCount)<<selectionRepairShift
 	if l.check.overdue.Contains(first.provider) {
 		l.selection |= selectionAckOverdue
 		if second != first && l.delivers(second) {
@@ -195,19 +153,16 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	return next
 }
 
-// findBestPath returns the best path other than excluded, or excluded if there is no other.
-func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, excluded *path) *path {
-	best := l.findPath(incumbent)
-	if best == nil {
-		best = excluded
+// findBestPath returns nil if all paths are excluded.
+func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, excluded ProviderSet) (best *path) {
+	if !excluded.Contains(incumbent) {
+		best = l.findPath(incumbent)
 	}
 	for _, candidate := range l.paths {
-		if candidate == excluded {
+		if excluded.Contains(candidate.provider) {
 			continue
 		}
-		if best == excluded {
-			best = candidate
-		}
+		best = cmp.Or(best, candidate)
 		requiredGain := time.Duration(0)
 		if best.provider == incumbent {
 			requiredGain = reselectionGain

@@ -148,8 +148,9 @@ func (p *path) getNextSizeProbeTime() time.Duration {
 	return p.size.nextProbeAt
 }
 
+// getIdleSizeProbeTime leaves an idle path between two PoPs to the link between their designated members.
 func (l *Link) getIdleSizeProbeTime(now time.Duration, p *path) time.Duration {
-	if l.profile.IsMetered && !p.dropsData() {
+	if l.profile.IsMetered && !p.dropsData() || l.isSeldomProbed() && !l.hasTraffic(now) {
 		return Never
 	}
 	return l.getNextSlot(now, p, idleSizeProbeInterval)
@@ -158,6 +159,9 @@ func (l *Link) getIdleSizeProbeTime(now time.Duration, p *path) time.Duration {
 func (l *Link) planSizeProbe(now time.Duration, current *path, actions *Actions) {
 	if !l.delivers(current) {
 		return
+	}
+	if current.size.nextProbeAt == Never {
+		current.size.nextProbeAt = l.getIdleSizeProbeTime(now, current)
 	}
 	var fullRetryInterval, limitedRetryInterval time.Duration
 	if l.profile.Backbone || l.hasTraffic(now) {

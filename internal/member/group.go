@@ -5,11 +5,13 @@
 package member
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -99,6 +101,16 @@ func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toC
 // RecordNotice takes the eligible members from a node that is nearer to the PoP.
 func (g *Group) RecordNotice(eligible wire.MemberSet) {
 	g.update(func() { g.reported = g.joined &^ eligible })
+}
+
+// ForgetStandbyFailures takes links that have the member index at either end. The failures of a member that
+// returns as a standby are not those of its PoP or of a site's line, for which those links may stand later.
+func (g *Group) ForgetStandbyFailures(index wire.MemberIndex, peers iter.Seq[*mesh.Peer]) {
+	if g.GetView().IsStandby(index) {
+		for peer := range peers {
+			peer.ForgetFailures()
+		}
+	}
 }
 
 // GetStatus returns the last status of a member.

@@ -139,6 +139,11 @@ func (p *Peer) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderI
 // CheckPaths probes every path to the peer now.
 func (p *Peer) CheckPaths() { p.updateLink(p.link.CheckPaths) }
 
+// SuspectPaths is link.Link.SuspectPaths.
+func (p *Peer) SuspectPaths(now time.Duration, lossy, mtuLimited link.ProviderSet) {
+	p.updateLink(func() { p.link.SuspectPaths(now, lossy, mtuLimited) })
+}
+
 // AvoidOverloadedPath is link.Link.AvoidOverloadedPath.
 func (p *Peer) AvoidOverloadedPath(now time.Duration, provider wire.ProviderID) {
 	p.updateLink(func() { p.link.AvoidOverloadedPath(now, provider) })
@@ -221,5 +226,10 @@ func (p *Peer) ProbeUnlessConfirmed(since time.Duration, provider wire.ProviderI
 
 // ForgetFailures keeps the peer's past failures from lengthening a hold-down.
 func (p *Peer) ForgetFailures() {
-	p.updateLink(func() { p.link.ForgetPeerFailures(p.node.Now()) })
+	p.mutex.Lock()
+	p.link.ForgetPeerFailures(p.node.Now())
+	p.mutex.Unlock()
+	if p.Selection().IsPeerRecovering() { // A standby calls this for thousands of sites.
+		p.node.pollSoon(p)
+	}
 }

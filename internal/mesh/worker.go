@@ -265,3 +265,13 @@ func (w *Worker) startTimer(peer *Peer, deadline time.Duration) {
 		queue.conn.Wake()
 	}
 }
+
+// DetectStall reports whether Now is over a millisecond old, and if so updates it.
+func (w *Worker) DetectStall() bool {
+	now := w.node.Now()
+	if now-w.now <= time.Millisecond {
+		return false
+	}
+	w.now = now
+	return true
+}

@@ -33,8 +33,8 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	measurements, _ := changed.getLink().peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	var pathStates pathStates
 	for _, path := range measurements {
-		pathStates[path.Provider] = convertPathState(path.Quality)
-		if path.Quality > health.Lossy {
+		pathStates[path.Provider] = convertPathState(path.State)
+		if path.State > health.Lossy {
 			changed.isReachable, changed.link.RoundTrip = true, min(changed.link.RoundTrip, path.RoundTrip)
 		}
 	}

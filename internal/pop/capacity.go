@@ -39,7 +39,13 @@ func (w *worker) admitsPacket(next *memberLink, header wire.RouteHeader, hop mes
 		return true
 	}
 	isPlanned := hop.Provider == header.Segment(header.Index()).Provider()
-	return w.node.capacity.AdmitsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel())
+	// At a time from before a stall, all that other workers have sent since would count as a backlog.
+	for !w.node.capacity.AdmitsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel()) {
+		if !w.DetectStall() {
+			return false
+		}
+	}
+	return true
 }
 
 // RecordSend implements mesh.BackboneHandler.

@@ -74,7 +74,14 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	next := *previous
 	next.generation, next.revision, next.policy = update.GetGeneration(), update.GetRevision(), table
 	next.bulkClass = findBulkClass(table)
-	next.recordMoves(n.mesh.Now(), previous.policy, update)
+	now := n.mesh.Now()
+	next.recordMoves(now, previous.policy, update)
+	for id, move := range next.moves {
+		isAssignedHere := move.startedAt == now && slices.Contains(move.candidates, n.id) && !slices.Contains(move.previous, n.id)
+		if attached := n.sites.find(id); isAssignedHere && attached != nil && attached.hasEdge() {
+			attached.assignedAt.Store(int64(now))
+		}
+	}
 	hasNewTopology := n.topology.apply(update)
 	if hasNewTopology {
 		next.topologyVersion++

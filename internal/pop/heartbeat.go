@@ -61,7 +61,7 @@ func (n *Node) takeHeartbeatSite(maxRoundTrip time.Duration) *mesh.Peer {
 		return nil
 	}
 	isUnsuitable := func(path link.Measurement) bool {
-		return !n.mesh.Monitor.IsPortDown(path.Provider) && (path.Quality <= health.Lossy || path.RoundTrip > maxRoundTrip)
+		return !n.mesh.Monitor.IsPortDown(path.Provider) && (path.State <= health.Lossy || path.RoundTrip > maxRoundTrip)
 	}
 	waiting := &n.heartbeats.waitingSites
 	for range 2 { // the rest of this round, and the next

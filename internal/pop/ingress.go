@@ -84,7 +84,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	if egress.hasFailed() {
 		egress, ok = w.selectBackupSite(packet, &w.flow, egress, ok)
 	}
-	treatment |= w.selectStandbyTreatment(source, egress, packet.class)
+	treatment |= w.selectStandbyTreatment(source, egress, packet)
 	if egress.allowsSpill(packet) {
 		spilled := w.spillPacket(source, egress, packet, received)
 		if spilled.isDiverted {

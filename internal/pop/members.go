@@ -10,6 +10,7 @@ import (
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/member"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -81,8 +82,9 @@ func (n *Node) updateMemberStatus() {
 	if !status.IsDesignated {
 		n.self.undesignatedAt.Store(int64(now))
 	}
-	n.forgetMemberFailures(config)
+	n.siblings.members.ForgetStandbyFailures(n.self.Index, n.allRemotePeers)
 	for remote := range config.allLinks {
+		remote.pop.members.ForgetStandbyFailures(remote.index, slices.Values([]*mesh.Peer{remote.peer}))
 		if profile := n.selectProfile(remote); profile != remote.config.Profile {
 			remote.config.Profile = profile
 			remote.peer.Configure(&remote.config)
@@ -95,6 +97,7 @@ func (n *Node) updateMemberStatus() {
 	n.announceToPoPs(config)
 	n.announceRouters(now)
 	n.sendSiteWatches(now)
+	n.sendPathSuspicions(config)
 }
 
 // sendSiteWatches lets a standby learn which sites to avoid at which PoP before it gets their packets.
@@ -115,22 +118,17 @@ func (n *Node) sendSiteWatches(now time.Duration) {
 	}
 }
 
-// forgetMemberFailures acts on both ends of the links of a member that returns as a standby. Its failures
-// are not those of its PoP, for which those links may stand later.
-func (n *Node) forgetMemberFailures(config *snapshot) {
-	isStandby := n.siblings.members.GetView().IsStandby(n.self.Index)
-	for remote := range config.allLinks {
-		if isStandby || remote.pop.members.GetView().IsStandby(remote.index) {
-			remote.peer.ForgetFailures()
+// allRemotePeers yields the members of other PoPs, and the uplinks of all edges.
+func (n *Node) allRemotePeers(yield func(*mesh.Peer) bool) {
+	for remote := range n.snapshot.Load().allLinks {
+		if !yield(remote.peer) {
+			return
 		}
-	}
-	if !isStandby {
-		return
 	}
 	for site := range n.sites.all {
 		for peer := range site.allPeers {
-			if peer.Selection().IsPeerRecovering() { // The call costs a poll.
-				peer.ForgetFailures()
+			if !yield(peer) {
+				return
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package pop
 
 import (
+	"slices"
+
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
@@ -15,11 +17,9 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 	if probe, _, ok := wire.ParseMessage[wire.Probe](encoded); ok {
 		w.answerProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.ProbeReply](encoded); ok {
-		tracker.HandleProbeReply(now, sender, reply)
+		tracker.HandleProbeReply(now, header.Ingress(), reply)
 	} else if notice, _, ok := wire.ParseMessage[wire.Notice](encoded); ok {
-		if notice.Site == 0 || w.config.policy.Site(notice.Site) != nil {
-			tracker.HandleNotice(now, sender, notice)
-		}
+		w.handleNotice(header.Ingress(), notice)
 	} else if probe, _, ok := wire.ParseMessage[wire.TraceProbe](encoded); ok {
 		w.answerTraceProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.TraceReply](encoded); ok {
@@ -35,7 +35,11 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 	reply := wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault}
 	if probe.Site != 0 {
-		reply.SiteReason = w.getSiteReason(w.node.sites.find(probe.Site))
+		reply.SiteReason = health.ReportedDown
+		// The ingress may learn of a move before this PoP does, which cannot yet tell a stale session.
+		if site := w.config.policy.Site(probe.Site); site != nil && slices.Contains(w.findSiteMove(site).candidates, w.node.id) {
+			reply.SiteReason = w.getSiteReason(w.node.sites.find(probe.Site))
+		}
 	}
 	if probe.Retry {
 		w.notifyIngress(header, reply)
@@ -68,9 +72,13 @@ func (w *worker) notifyIngress(header wire.RouteHeader, message wire.Message) {
 		return
 	}
 	reverse := reverseSegments(header)
+	// The providers of the way here have just worked. The best one may be idle, and cut by the same fault.
+	for index := 1; index < reverse.Len(); index++ {
+		reverse[index] = wire.NewSegment(reverse[index].PoP(), header.Segment(reverse.Len()-index).Provider())
+	}
 	w.sendReply(reverse, header.Ingress().Index, message)
 	for _, own := range w.listControlRoutes(reverse.Egress()) {
-		if own.RemoveProviders() != reverse {
+		if own != reverse && own.RemoveProviders() != reverse {
 			w.sendReply(own, header.Ingress().Index, message)
 		}
 	}
@@ -162,6 +170,10 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	}
 	if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
 		return w.handleRouterList(sender, list)
+	}
+	if suspicion, _, ok := wire.ParseMessage[wire.PathSuspicion](encoded); ok {
+		w.handlePathSuspicion(suspicion)
+		return drop.None
 	}
 	if watch, _, ok := wire.ParseMessage[wire.SiteWatch](encoded); ok {
 		if w.config.policy.Site(watch.Site) != nil {

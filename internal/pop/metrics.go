@@ -64,7 +64,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	for peer := range config.allLinks {
 		measurements, _ := peer.peer.AppendMeasurements(nil)
 		for _, path := range measurements {
-			pathCounts[path.Provider][path.Quality]++
+			pathCounts[path.Provider][path.State]++
 		}
 	}
 	portBytes := n.updatePortBytes()

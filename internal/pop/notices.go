@@ -61,10 +61,24 @@ func (n *neighbor) getGrade() failover.Grade {
 // getGrade grades the access link. s may be nil.
 func (s *attachedSite) getGrade() failover.Grade {
 	state := s.getState()
-	if state <= health.Suspect {
+	if state <= health.Suspect || s.mayHaveStaleSession() {
 		return failover.NewGrade(health.ReportedDown)
 	}
 	return gradeLink(state, s.hasEdge() && s.getActiveEdge().IsUnresponsive())
+}
+
+// mayHaveStaleSession reports whether the edge has been silent since its site moved back to this PoP. An
+// edge discards the session with a previous PoP without notice.
+func (s *attachedSite) mayHaveStaleSession() bool {
+	assignedAt := s.assignedAt.Load()
+	if assignedAt == 0 {
+		return false
+	}
+	if s.getPeer().GetLastHeardTime() < time.Duration(assignedAt) {
+		return true
+	}
+	s.assignedAt.CompareAndSwap(assignedAt, 0)
+	return false
 }
 
 // reportLink sends notice to the ingress of header, unless its link is healthy.
@@ -75,10 +89,22 @@ func (w *worker) reportLink(header wire.RouteHeader, notice wire.Notice) {
 	}
 }
 
+// handleNotice lets only the member that gets a site's first copies grade that site. The edge probes the
+// others seldom, so their links return seconds later, and their notices only cause a probe.
+func (w *worker) handleNotice(sender wire.MemberID, notice wire.Notice) {
+	switch {
+	case notice.Site != 0 && w.config.policy.Site(notice.Site) == nil:
+	case notice.Site != 0 && w.config.findNeighbor(sender.PoP).selectLink(uint32(notice.Site), 0).index != sender.Index:
+		w.node.tracker.WatchSite(w.Now(), wire.SiteWatch{Egress: sender.PoP, Site: notice.Site})
+	default:
+		w.node.tracker.HandleNotice(w.Now(), sender.PoP, notice)
+	}
+}
+
 // correctTreatment sends a hint if the edge has not given packet the expected treatment. The standby
 // PoP of a hedged packet leaves that to the active one.
 func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket, received, expected wire.Treatment) {
-	if received&^wire.TreatmentSecondCopy != expected && packet.avoidedPoP == 0 &&
+	if received&^wire.CopyTreatments != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
 		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
 			w.sendDirectMessage(edge.GetBestPeer(), wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}, nil)

@@ -44,7 +44,7 @@ func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, rep
 			sentBps := 8 * rates.sent.measure(now, path.SentBytes)
 			ports[path.Provider].SentBps += sentBps
 			ports[path.Provider].ReceivedBps += 8 * rates.received.measure(now, path.ReceivedBytes)
-			if convertPathState(path.Quality) != controlv1.PathState_PATH_STATE_DOWN {
+			if convertPathState(path.State) != controlv1.PathState_PATH_STATE_DOWN {
 				load.sentBps, load.delayExcess = load.sentBps+sentBps, max(load.delayExcess, path.DelayExcess)
 				load.jitter, load.lossRate = max(load.jitter, path.Jitter), max(load.lossRate, path.LossRate)
 				load.capacityBps = max(load.capacityBps, capacities.GetPathCapacity(remote.capacity, path.Provider))
@@ -64,7 +64,7 @@ func (n *neighbor) reportLoads(now time.Duration, capacities *capacity.Node, rep
 func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, report *controlv1.Report) {
 	measurements, bootID := l.peer.AppendMeasurements(make([]link.Measurement, 0, wire.MaxProviders))
 	for _, path := range measurements {
-		state := convertPathState(path.Quality)
+		state := convertPathState(path.State)
 		if state == controlv1.PathState_PATH_STATE_UP && path.IsSuspect {
 			state = controlv1.PathState_PATH_STATE_SUSPECT
 		}
@@ -80,7 +80,7 @@ func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, r
 			last.bootID, last.rawDelay = bootID, path.RawDelay
 		}
 		l.pop.appendPath(report.Paths, bootID, state, path)
-		if last.loss.Update(now, path.OutboundCounts, path.Quality == health.Lossy); path.Quality == health.Lossy {
+		if last.loss.Update(now, path.OutboundCounts, path.State == health.Lossy); path.State == health.Lossy {
 			report.LossyPaths = append(report.LossyPaths, &controlv1.LossyPath{
 				Peer: uint32(l.pop.id), Provider: uint32(path.Provider), LossRatio: float32(last.loss.GetRatio()), IsPresumed: !last.loss.HasLoss(),
 			})
@@ -88,9 +88,22 @@ func (l *memberLink) reportPaths(now time.Duration, capacities *capacity.Node, r
 	}
 }
 
+// findProbingLink returns the link to the member that says it is designated. While no link works in both
+// directions, getLink may return another, which is heard too seldom and whose clock the controller does not know.
+func (n *neighbor) findProbingLink() *memberLink {
+	for candidate := range n.allLinks {
+		if n.members.GetStatus(candidate.index).IsDesignated {
+			if paths, _ := candidate.peer.AppendMeasurements(nil); slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.IsHeard }) {
+				return candidate
+			}
+		}
+	}
+	return n.getLink()
+}
+
 // reportInboundPaths lists the working paths from the neighbor, which cannot report them itself.
 func (n *neighbor) reportInboundPaths(columns *controlv1.PathColumns) {
-	measurements, bootID := n.getLink().peer.AppendMeasurements(nil)
+	measurements, bootID := n.findProbingLink().peer.AppendMeasurements(nil)
 	hasCleanPath := slices.ContainsFunc(measurements, func(path link.Measurement) bool { return path.IsHeard && !path.IsInboundLossy })
 	for _, path := range measurements {
 		if path.IsHeard && (!path.IsInboundLossy || !hasCleanPath) {

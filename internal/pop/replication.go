@@ -23,6 +23,8 @@ func (e egressChoice) extendRoute(candidate failover.Candidate) copyRoute {
 	return copyRoute{candidate, e}
 }
 
+func (e egressChoice) isReportedDown() bool { return e.site.Fault == health.ReportedDown }
+
 // localRoute is the route of a packet whose ingress is also its egress.
 var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.NewGrade(health.NoFault)}}}
 
@@ -31,7 +33,7 @@ var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.
 // A route in doubt has failed or has only stalled, and it takes most of a second to tell. Meanwhile an
 // expedited packet is hedged: it keeps its route, and a second copy takes a better one (journal/hedging.md).
 func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
-	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && only.Join(egress.site).IsWorking() {
+	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && !only.Join(egress.site).NeedsHedge() {
 		return w.sendProbedCopy(egress, only, packet.copyNumber, packet)
 	}
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
@@ -43,7 +45,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		hedge := w.selectHedge(&first, chosen, packet)
 		return w.sendProbedCopy(hedge.egress, &hedge.Candidate, 1, packet)
 	}
-	if !first.IsWorking() {
+	if first.NeedsHedge() {
 		hedge := first
 		if packet.class.Service == wire.ServiceExpedited {
 			hedge = w.selectHedge(&first, chosen, packet)
@@ -105,6 +107,9 @@ func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *c
 		} else if egress.aggregate != nil {
 			routes = &egress.routes.Routes[0]
 		}
+		if w.config.isPoPDrained(id) { // A drain must not wait for another route's hold-down.
+			egress.site = egress.site.Join(failover.NewGrade(health.HeldDown))
+		}
 		for _, candidate := range [...]failover.Candidate{routes.Copies[0], routes.Copies[1], routes.Alternative} {
 			if route := egress.extendRoute(candidate); rankRoute(&route) > rankRoute(&best) {
 				best = route
@@ -123,7 +128,7 @@ var speculativeClass = policy.Class{Service: wire.ServiceStandard, Copies: 1}
 func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 	for _, id := range packet.destination.PoPs {
 		egress, ok := w.evaluateEgress(packet, id)
-		if !ok || egress.routes == nil || !egress.routes.NeedsDetour || egress.site.Fault == health.ReportedDown {
+		if !ok || egress.routes == nil || !egress.routes.NeedsDetour || egress.isReportedDown() {
 			continue
 		}
 		round, isNew := w.node.tracker.SearchDetours(w.Now(), egress.routes)
@@ -152,16 +157,17 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 // sendOneWayCopies is the last resort of a packet without a working route. A link that returns no
 // acknowledgement may still deliver, so a copy goes to each PoP of the destination site behind such a link.
 // Nothing tells the ingress which providers work, so the others get copies too, within the limit on measurements.
+// That limit covers all copies to a PoP that the controller takes for dead, which gets them only if no other is left.
 func (w *worker) sendOneWayCopies(first *copyRoute, packet *classifiedPacket) {
 	for _, id := range packet.destination.PoPs {
 		egress, ok := w.evaluateEgress(packet, id)
-		if !ok || egress.aggregate == nil || egress.site.Fault == health.ReportedDown || egress.aggregate.egress.getGrade().Fault != health.TimedOut {
+		if !ok || egress.aggregate == nil || egress.isReportedDown() && !first.egress.isReportedDown() || egress.aggregate.egress.getGrade().Fault != health.TimedOut {
 			continue
 		}
 		direct, selection := wire.NewSegmentList(w.node.id, id), packet.selectEgressLink(egress.aggregate.egress, 1).peer.Selection()
 		for provider := range selection.GetBestProviders().All() {
 			isFirstDirectCopy := provider == selection.SelectProvider(wire.AnyProvider, 0) && direct != first.Segments.RemoveProviders()
-			if isFirstDirectCopy || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement) {
+			if isFirstDirectCopy && !egress.isReportedDown() || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement) {
 				w.tagCopies(packet, first.egress, egress)
 				w.sendCopyOnProvider(egress, direct, provider, 1, packet)
 			}
@@ -183,17 +189,21 @@ func (w *worker) markSecondCopy(source *attachedSite, packet *classifiedPacket, 
 
 // selectStandbyTreatment involves the source site's other PoP if that may reach a destination which this
 // one does not. That needs a split in the backbone between the two, or this PoP would have a route
-// through the other.
-func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, class *policy.Class) wire.Treatment {
+// through the other, and a PoP of the destination beyond that split.
+func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, packet *classifiedPacket) wire.Treatment {
 	if egress.isWorking() || !source.hasEdge() || !w.node.isReadyAt(w.Now()) {
 		return 0
 	}
+	isUnreachable := func(id wire.PoPID) bool {
+		routes := w.selectRoutes(w.config.findNeighbor(id), packet.class).routes
+		return routes != nil && !routes.IsWorking
+	}
 	isSplit := slices.ContainsFunc(w.config.policy.Site(source.id).PoPs, func(id wire.PoPID) bool {
 		other := w.config.findNeighbor(id)
-		return other != nil && (w.node.isIsolated.Load() || !other.getGrade().IsWorking()) && !w.selectRoutes(other, class).routes.IsWorking
+		return other != nil && (w.node.isIsolated.Load() || !other.getGrade().IsWorking()) && isUnreachable(id)
 	})
 	switch {
-	case !isSplit:
+	case !isSplit || !slices.ContainsFunc(packet.destination.PoPs, isUnreachable):
 		return 0
 	case egress.rank > health.Unconfirmed:
 		return wire.TreatmentHedged

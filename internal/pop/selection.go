@@ -91,7 +91,8 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 	if connectedAt := max(choice.connectedAt, w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
-	w.rankEgress(&choice, recipient, w.node.tracker.GradeSite(w.Now(), id, packet.destination.ID, doubtedAt), packet.class)
+	home := wire.MemberID{PoP: id, Index: packet.selectEgressLink(recipient.pop, 0).index}
+	w.rankEgress(&choice, recipient, w.node.tracker.GradeSite(w.Now(), home, packet.destination.ID, doubtedAt), packet.class)
 	return choice, true
 }
 

@@ -14,6 +14,9 @@ import (
 
 // attachedSite is a site whose edge or WireGuard router has opened a session with this PoP.
 type attachedSite struct {
+	// assignedAt is when the site moved to this PoP, until its edge is next heard. Otherwise it is 0.
+	assignedAt atomic.Int64
+
 	id wire.SiteID
 	// next chains the sites of one bucket of the siteTable.
 	next atomic.Pointer[attachedSite]

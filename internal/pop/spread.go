@@ -26,9 +26,9 @@ func (n *Node) SpreadConfig(store spread.Store, verifier pki.Verifier) *spread.E
 	return n.exchange
 }
 
-// isCatchingUp reports whether the configuration may be too old for site packets.
+// isCatchingUp reports whether the configuration may be too old for site packets, or lists only PoPs.
 func (n *Node) isCatchingUp(now time.Duration) bool {
-	return n.exchange != nil && !n.exchange.IsOpen(now)
+	return n.exchange != nil && (!n.exchange.IsOpen(now) || n.snapshot.Load().revision == 0)
 }
 
 // isTenantStale reports whether the node is late with a change of the tenant of site.

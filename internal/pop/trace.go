@@ -165,7 +165,7 @@ func (t *trace) addRoute(probes []*traceProbe) {
 	case !egress.isAnswered:
 		t.setOutcome(vasterlinev1.TraceResponse_BROKEN_HOP, "no probe returned from beyond pop %s; the next is pop %s",
 			probes[lastAnsweredIndex].popName, probes[lastAnsweredIndex+1].popName)
-	case health.State(egress.next.Quality) <= health.Suspect:
+	case health.State(egress.next.State) <= health.Suspect:
 		t.setOutcome(vasterlinev1.TraceResponse_SITE_UNREACHABLE, "site %s has no working session with pop %s", t.DestinationSite, egress.popName)
 	case len(probes) == 1:
 		t.setOutcome(vasterlinev1.TraceResponse_DELIVERED, "both sites are at pop %s, so the flow does not cross the backbone", t.Ingress)
@@ -175,7 +175,7 @@ func (t *trace) addRoute(probes []*traceProbe) {
 }
 
 func (t *trace) buildHop(from, to string, path wire.TracedPath) *vasterlinev1.TraceHop {
-	hop := &vasterlinev1.TraceHop{From: from, To: to, State: min(health.State(path.Quality), health.Healthy).String()}
+	hop := &vasterlinev1.TraceHop{From: from, To: to, State: min(health.State(path.State), health.Healthy).String()}
 	if path.Provider < wire.MaxProviders {
 		hop.Provider = t.config.providerNames[path.Provider]
 	}

@@ -133,7 +133,7 @@ func (w *worker) describeNextPath(probe wire.TraceProbe, copyNumber uint8) wire.
 }
 
 func describeSelection(selection link.Selection, preferred wire.ProviderID, copyNumber uint8) wire.TracedPath {
-	return wire.TracedPath{Provider: selection.SelectProvider(preferred, copyNumber), Quality: uint8(selection.State())}
+	return wire.TracedPath{Provider: selection.SelectProvider(preferred, copyNumber), State: uint8(selection.State())}
 }
 
 // describeAccessPath accepts a nil site.
@@ -143,11 +143,11 @@ func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.T
 	}
 	if site.tunnel != nil {
 		provider, _ := w.config.findProvider(site.tunnel.GetLocalIndex())
-		return wire.TracedPath{Provider: provider, Quality: uint8(site.getState())}
+		return wire.TracedPath{Provider: provider, State: uint8(site.getState())}
 	}
 	path := describeSelection(site.getPeer().Selection(), wire.AnyProvider, copyNumber)
 	if path.LossPermille = uint16(1000 * site.getPeer().GetLineLossRate()); site.getPeer().Selection().GetRepairCopyCount() > 0 {
-		path.Quality = min(path.Quality, uint8(health.Lossy))
+		path.State = min(path.State, uint8(health.Lossy))
 	}
 	measurements, _ := site.getPeer().AppendMeasurements(nil)
 	for _, measurement := range measurements {

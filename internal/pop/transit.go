@@ -2,6 +2,7 @@ package pop
 
 import (
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -58,6 +59,16 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 	return drop.None
 }
 
+// selectSubstitute moves no standard packet onto a full port while planned still delivers. Nothing polices
+// that service, so it would overflow the ports one after another (journal/spill.md).
+func (w *worker) selectSubstitute(selection link.Selection, planned wire.ProviderID, header wire.RouteHeader) wire.ProviderID {
+	substitute := selection.SelectProvider(planned, header.Copy())
+	if substitute != planned && header.Service() == wire.ServiceStandard && selection.IsDelivering(planned) && w.node.capacity.IsPortFull(w.Now(), substitute) {
+		return planned
+	}
+	return substitute
+}
+
 // selectHop returns the path to next, the current segment of header: on the preferred provider
 // unless another one is in a better state.
 func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
@@ -65,9 +76,11 @@ func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	switch {
 	case provider == wire.AnyProvider: // Probes have confirmed the route on the best provider.
 		provider = selection.SelectProvider(provider, 0)
+	// A small MTU may be found a minute late, and only the controller knows the next best route.
+	case header.Service() == wire.ServiceExpedited && selection.DeliversSplitPackets(provider):
 	// A flap costs a class with two copies no packet, but a substitute may be the other copy's provider.
 	case !selection.IsHeldDown(provider) || w.countCopies(header) == 1:
-		provider = selection.SelectProvider(provider, header.Copy())
+		provider = w.selectSubstitute(selection, provider, header)
 	}
 	if header.Kind() != wire.PayloadPacket {
 		next.verifyPath(w.Now(), provider)

@@ -45,7 +45,9 @@ type Aggregate struct {
 	// These are the arguments of SetSiblingLoads.
 	siblingLoads     []*controlv1.RouteLoad
 	withheldFraction float64
-	surplus          atomic.Pointer[surplusFlows]
+	// surplus maps a flowKey to its *SurplusFlow. Writers hold the mutex, which also guards surplusCount.
+	surplus      sync.Map
+	surplusCount int
 }
 
 // Demand is the traffic offered to an aggregate, before any limit.
@@ -93,9 +95,12 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 	} else if previous.isBulk == isBulk && slices.Equal(previous.planned, planned) {
 		return previous
 	}
+	if isBulk { // Flows that return from another PoP would all resume on the routes of an old plan.
+		a.removeFlows(func(f *flow) bool { return f.isMeasured && f.rateBps == 0 })
+	}
 	a.routes = &Routes{aggregate: a, planned: planned, states: make([]*routeState, len(planned)), isBulk: isBulk}
 	a.routes.isCapped = !isBulk && planned[0].LimitBps == planned[0].PlannedBps
-	a.routes.mayHaveSurplus = a.routes.isCapped || len(a.getSurplusFlows()) > 0
+	a.routes.mayHaveSurplus = a.routes.isCapped || a.surplusCount > 0
 	for index, added := range planned {
 		var state *routeState
 		if oldIndex := slices.IndexFunc(previous.planned, func(old route.Route) bool { return old.Segments == added.Segments }); oldIndex >= 0 {
@@ -248,7 +253,11 @@ func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flo
 		a.flowsByKey[key], a.flows = f, append(a.flows, f)
 	}
 	if a.routes.findIndex(f.route.Load()) < 0 {
-		f.moveTo(a.routes.selectRoute(f.rateBps, nil))
+		state := a.routes.selectRoute(f.rateBps, nil)
+		// A site that changes its member brings all its flows at once, also those that were spilled.
+		if f.moveTo(state); a.routes.isCapped && !f.isShared && state.getLoadRatio(0) > latencyTolerance {
+			a.addSurplusFlow(now, f)
+		}
 	}
 	return f
 }
@@ -261,22 +270,14 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	defer a.mutex.Unlock()
 	previous := a.demand
 	a.demand = Demand{}
-	a.flows = slices.DeleteFunc(a.flows, func(f *flow) bool {
-		if now-time.Duration(f.lastPacketAt.Load()) > flowTimeout {
-			f.aggregate.Store(nil)
-			delete(a.flowsByKey, f.flowKey)
-			if a.flowCounts[f.tenant]--; a.flowCounts[f.tenant] == 0 {
-				delete(a.flowCounts, f.tenant)
-			}
-			return true
-		}
+	a.removeFlows(func(f *flow) bool { return now-time.Duration(f.lastPacketAt.Load()) > flowTimeout })
+	for _, f := range a.flows {
 		if f.measureRate(now); f.isMeasured && f.rateBps > 0 {
 			a.demand.RateBps += f.rateBps
 			a.demand.PacketsPerSecond += f.rateBps * f.packetsPerBit
 			a.demand.FlowCount++
 		}
-		return false
-	})
+	}
 	a.meanFlowBps = a.demand.RateBps / float64(max(a.demand.FlowCount, 1))
 	if a.routes != nil {
 		a.assignSiblingLoads()
@@ -285,6 +286,21 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 		a.divideRoutes()
 	}
 	return a.demand.RateBps > previous.RateBps*surgeFactor+surgeBps
+}
+
+func (a *Aggregate) removeFlows(isExpired func(*flow) bool) {
+	a.flows = slices.DeleteFunc(a.flows, func(f *flow) bool {
+		if !isExpired(f) {
+			return false
+		}
+		f.aggregate.Store(nil)
+		a.removeSurplusFlow(f)
+		delete(a.flowsByKey, f.flowKey)
+		if a.flowCounts[f.tenant]--; a.flowCounts[f.tenant] == 0 {
+			delete(a.flowCounts, f.tenant)
+		}
+		return true
+	})
 }
 
 // GetDemand returns the result of the last Update.

@@ -57,6 +57,8 @@ type flow struct {
 	// measuredAt is the time of the last packet in measuredCounter, and interval the time since the
 	// one of the previous measurement.
 	measuredAt, interval time.Duration
+	// surplus is nil while the flow fits.
+	surplus *SurplusFlow
 }
 
 // takeShare counts a packet against the flow's share, and reports whether it was within it.

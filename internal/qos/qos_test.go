@@ -245,3 +245,17 @@ func BenchmarkAdmitPacket(b *testing.B) {
 		}
 	})
 }
+
+func TestNewFlowBeyondACappedRouteIsSurplusAtOnce(t *testing.T) {
+	const flowBps, fittingCount = 8 * 50 * packetBytes, 4
+	var aggregate Aggregate
+	routes := aggregate.SetRoutes([]route.Route{{PlannedBps: fittingCount * flowBps, LimitBps: fittingCount * flowBps}}, false)
+	for label := range uint32(2 * fittingCount) {
+		packet := Packet{1, label, packetBytes}
+		routes.AdmitPacket(time.Hour, 0, &FlowReference{}, packet)
+		assert.Equal(t, label >= fittingCount, routes.FindSurplusFlow(packet) != nil, "flow %d", label)
+		assert.Zero(t, testing.AllocsPerRun(1, func() { routes.FindSurplusFlow(packet) }))
+	}
+	aggregate.Update(time.Hour + 2*flowTimeout)
+	assert.Zero(t, aggregate.surplusCount)
+}

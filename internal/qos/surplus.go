@@ -22,15 +22,15 @@ type SurplusFlow struct {
 // returnDelay outlasts the changes of limits while a new capacity is being measured.
 const returnDelay = 3 * time.Second
 
-// surplusFlows is immutable.
-type surplusFlows map[flowKey]*SurplusFlow
-
 // FindSurplusFlow returns nil if the flow fits.
 func (r *Routes) FindSurplusFlow(packet Packet) *SurplusFlow {
 	if !r.mayHaveSurplus {
 		return nil
 	}
-	return r.aggregate.getSurplusFlows()[flowKey{tenant: packet.Tenant, label: packet.FlowLabel}]
+	if found, ok := r.aggregate.surplus.Load(flowKey{tenant: packet.Tenant, label: packet.FlowLabel}); ok {
+		return found.(*SurplusFlow)
+	}
+	return nil
 }
 
 // IsCapped reports whether the controller has found no more capacity for a latency class.
@@ -39,11 +39,20 @@ func (r *Routes) IsCapped() bool { return r.isCapped }
 // MayHaveSurplus is false if FindSurplusFlow is certain to return nil.
 func (r *Routes) MayHaveSurplus() bool { return r.mayHaveSurplus }
 
-func (a *Aggregate) getSurplusFlows() surplusFlows {
-	if flows := a.surplus.Load(); flows != nil {
-		return *flows
+func (a *Aggregate) addSurplusFlow(now time.Duration, f *flow) {
+	if f.surplus == nil {
+		f.surplus = &SurplusFlow{flow: f, excessAt: now}
+		a.surplus.Store(f.flowKey, f.surplus)
+		a.surplusCount++
 	}
-	return nil
+}
+
+func (a *Aggregate) removeSurplusFlow(f *flow) {
+	if f.surplus != nil {
+		f.surplus = nil
+		a.surplus.Delete(f.flowKey)
+		a.surplusCount--
+	}
 }
 
 // RecordSpilledPacket replaces AdmitPacket for a packet that takes none of the aggregate's routes.
@@ -59,28 +68,27 @@ func (s *SurplusFlow) IsSpilled() bool {
 
 // listRoutedFlows returns the flows that load the routes, oldest first.
 func (a *Aggregate) listRoutedFlows() []*flow {
-	surplus := a.getSurplusFlows()
-	if len(surplus) == 0 {
+	if a.surplusCount == 0 {
 		return a.flows
 	}
-	return slices.DeleteFunc(slices.Clone(a.flows), func(f *flow) bool { return surplus[f.flowKey].IsSpilled() })
+	return slices.DeleteFunc(slices.Clone(a.flows), func(f *flow) bool { return f.surplus.IsSpilled() })
 }
 
 // selectSurplusFlows follows moveExcess. A spilled flow returns once it has fitted a limit for returnDelay. A route over its limit
 // gives up its largest flows, and further ones for each that the ingress has been unable to spill.
 func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 	const rateNoiseFactor = 1.03
-	r, previous := a.routes, a.getSurplusFlows()
-	if !r.isCapped && len(previous) == 0 {
+	r := a.routes
+	if !r.isCapped && a.surplusCount == 0 {
 		return
 	}
 	maxRatio := 1.0
 	if r.isCapped { // As for bulk on a measured capacity. Otherwise load tests overflow the link.
 		maxRatio -= route.MeasuredCapacitySlack / route.TargetUtilization
 	}
-	next, freedBps := surplusFlows{}, map[*routeState]float64{}
+	freedBps := map[*routeState]float64{}
 	for _, f := range slices.SortedStableFunc(slices.Values(a.flows), func(x, y *flow) int { return cmp.Compare(y.rateBps, x.rateBps) }) {
-		state, known := f.route.Load(), previous[f.flowKey]
+		state, known := f.route.Load(), f.surplus
 		switch {
 		case known.IsSpilled():
 			target := r.selectRoute(f.rateBps, nil)
@@ -90,16 +98,13 @@ func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 			if now-known.excessAt >= returnDelay {
 				f.route.Store(target)
 				target.loadBps += f.rateBps
-			} else {
-				next[f.flowKey] = known
+				a.removeSurplusFlow(f)
 			}
 		case !r.isCapped || f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*maxRatio*state.limitBps:
-		case known != nil:
-			next[f.flowKey] = known
-		default:
-			next[f.flowKey] = &SurplusFlow{flow: f, excessAt: now}
+			a.removeSurplusFlow(f)
+		case known == nil:
+			a.addSurplusFlow(now, f)
 			freedBps[state] += f.rateBps
 		}
 	}
-	a.surplus.Store(&next)
 }

@@ -47,3 +47,8 @@ func convertAll[From, To any](values []From, convert func(From) (To, error)) (co
 	}
 	return converted, nil
 }
+
+// DescribesPeers reports whether a PoP needs object to open sessions with the others.
+func DescribesPeers(object *vasterlinev1.Object) bool {
+	return object.GetProvider() != nil || object.GetPop() != nil
+}

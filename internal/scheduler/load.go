@@ -20,7 +20,7 @@ const (
 	// The node is then starved until it is no longer busy: at full rates, the checks and probes that
 	// its false alarms have left behind would keep it between the two thresholds.
 	starvedLoad = 0.55
-	// One stall counts for at most maxCountedStall, which keeps it under toleratedLoad.
+	// A stall of a node that was on time counts for at most maxCountedStall, which keeps it under toleratedLoad.
 	maxCountedStall = 400 * time.Millisecond
 	minRateShare    = 0.1
 )
@@ -51,7 +51,11 @@ func (s *Scheduler) RecordDelay(now, delay time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	elapsed := max(now-e.updatedAt, 0)
-	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(min(delay-toleratedDelay, elapsed, maxCountedStall))
+	lateDuration := elapsed
+	if delay-toleratedDelay < elapsed {
+		lateDuration = min(delay-toleratedDelay, maxCountedStall)
+	}
+	e.load = e.load*computeDecay(elapsed) + 1 - computeDecay(lateDuration)
 	e.isStarved.Store(e.load > starvedLoad || e.isStarved.Load() && s.IsBusy(now))
 	e.updatedAt += elapsed
 	e.toleratedAt.Store(int64(e.updatedAt) + int64(math.Log(e.load/toleratedLoad)*float64(loadTimeConstant)))

@@ -29,3 +29,12 @@ func TestStarvedNodeKeepsLowRatesUntilItIsNoLongerBusy(t *testing.T) {
 	recordDelays(30, period/2)
 	assert.EqualValues(t, BaseRate, s.GetRate(now), "busy after the recovery")
 }
+
+func TestLongStallCountsFullyOnlyIfTheNodeHadABacklogBeforeIt(t *testing.T) {
+	const stall = 2 * time.Second
+	var s Scheduler
+	s.RecordDelay(start, stall)
+	assert.False(t, s.IsBusy(start))
+	s.RecordDelay(start+stall, 2*stall)
+	assert.True(t, s.IsOverloaded(start+stall))
+}

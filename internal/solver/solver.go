@@ -42,6 +42,9 @@ type Input struct {
 	Demands map[wire.PoPID][]Demand
 	// Previous holds valid tables. Their traffic stays where it is unless it has a reason to move.
 	Previous map[wire.PoPID]*route.Table
+	// Handovers holds those of each change that has no reservations yet.
+	Handovers    [][]Handover
+	Reservations []Reservation
 }
 
 // solution is the state of one solve.
@@ -75,12 +78,18 @@ func Solve(input Input) *Plan {
 		maps.Copy(previous, input.Previous) // A headless PoP gets no new table.
 		maps.Copy(previous, plan.Tables)
 		input.Previous = previous
-		s = placeDemands(input)
-		next := s.buildPlan()
+		nextSolution := placeDemands(input)
+		next := nextSolution.buildPlan()
 		if maps.EqualFunc(plan.Tables, next.Tables, (*route.Table).HasSameRoutes) {
 			break
 		}
-		plan = next
+		s, plan = nextSolution, next
+	}
+	s.applyReservations(plan.Tables, input.Reservations)
+	for _, handovers := range input.Handovers {
+		reservations := s.reserveHandovers(handovers)
+		s.applyReservations(plan.Tables, reservations)
+		plan.Reservations = append(plan.Reservations, reservations)
 	}
 	return plan
 }

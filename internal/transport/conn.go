@@ -36,6 +36,11 @@ func GetPeerCertificate(connection net.Conn) *x509.Certificate {
 	return getLeafCertificate(connection.(*conn).connection)
 }
 
+// GetMinRoundTrip returns the least round trip that a connection from this package has measured.
+func GetMinRoundTrip(connection net.Conn) time.Duration {
+	return connection.(*conn).connection.ConnectionStats().MinRTT
+}
+
 // UseAllProviders makes both ends of a connection from this package copy every packet to every
 // provider for duration. A caller that knows of an outage saves the two round trips of a retransmission.
 func UseAllProviders(connection net.Conn, duration time.Duration) {

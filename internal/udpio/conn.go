@@ -123,9 +123,14 @@ func (c *socketConn) Receive(timeout time.Duration) ([]Message, error) {
 	c.messages = mergePending(c.messages, c.queues[:firstOrdinaryIndex], now)
 	c.messages = mergePending(c.messages, c.queues[firstOrdinaryIndex:], now)
 	// A worker that keeps up with WakeInterval parks after this batch, so it needs no handoff.
-	if batchSize := c.finishBatch(); delay == 0 || c.hasBacklog {
+	if delay == 0 || c.hasBacklog {
+		batchSize := 0
+		for index := range c.messages {
+			batchSize += len(c.messages[index].Data)
+		}
 		c.poller.RecordBatch(len(c.messages), batchSize)
 	}
+	c.finishBatch()
 	return c.messages, nil
 }
 
@@ -133,17 +138,15 @@ func (c *socketConn) detectClockStep(now time.Time) bool {
 	return (time.Duration(now.UnixNano()-c.lastWakeTime.UnixNano()) - now.Sub(c.lastWakeTime)).Abs() > minClockStep
 }
 
-// finishBatch sets the ages of the merged messages, and returns their total size.
-func (c *socketConn) finishBatch() (batchSize int) {
+// finishBatch sets the ages of the merged messages. Nothing may yield between it and the caller's
+// clock reading, or that time counts as delay of every path in the batch.
+func (c *socketConn) finishBatch() {
 	c.hasPending = slices.ContainsFunc(c.queues, func(queue queueState) bool { return queue.mergedCount < len(queue.pending) })
-	// Ages that left out the time spent reading would lengthen every path into a busy node.
 	readEndTime := time.Now()
 	for index := range c.messages {
 		message := &c.messages[index]
-		batchSize += len(message.Data)
 		message.Age = c.computeAge(readEndTime, message.receiveTime)
 	}
-	return batchSize
 }
 
 // readByPriority leaves only one buffer per address to ordinary messages while expedited ones have a

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -444,6 +445,24 @@ func BenchmarkLoopback(b *testing.B) {
 	}
 }
 
+func TestAgeCoversTheTimeThatReceiveYields(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	conn := openConns(t, Options{}, loopbackIPv4)[0]
+	for range 20 {
+		conn.Send(slices.Repeat([]Message{{Data: make([]byte, MaxSegmentCount*1400), SegmentSize: 1400, Remote: conn.LocalAddresses()[0]}}, 2))
+		var ranAt atomic.Int64
+		go func() { ranAt.Store(time.Now().UnixNano()) }()
+		messages, err := conn.Receive(0)
+		yieldedUntil := ranAt.Load()
+		require.NoError(t, err)
+		if yieldedUntil != 0 && len(messages) > 0 {
+			require.GreaterOrEqual(t, messages[0].receiveTime+int64(messages[0].Age), yieldedUntil)
+			return
+		}
+	}
+	t.Skip("Receive did not yield")
+}
+
 func TestAgeIgnoresAStepOfTheWallClock(t *testing.T) {
 	var conn socketConn
 	assertNoAge := func(receiveSeconds int64) {
@@ -452,4 +471,13 @@ func TestAgeIgnoresAStepOfTheWallClock(t *testing.T) {
 	assertNoAge(2000)
 	conn.hasClockStepped = true
 	assertNoAge(0)
+}
+
+func TestSocketReceivesAfterARebind(t *testing.T) {
+	receiver, sender := openConns(t, Options{}, loopbackIPv4)[0], openConns(t, Options{}, loopbackIPv4)[0]
+	require.NoError(t, receiver.(Rebinder).Rebind(0))
+	address, err := receiver.(Rebinder).GetBinding(0)
+	require.NoError(t, err)
+	sendDatagram(t, sender, address, buildDatagram(wire.Header{}, 100))
+	require.Len(t, collectDatagrams(t, 1, receiver)[0][0].Data, 100)
 }

@@ -89,6 +89,7 @@ const (
 	MessageRouterPacket
 	MessageLoadsPart
 	MessageSiteWatch
+	MessagePathSuspicion
 )
 
 // LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
@@ -118,6 +119,15 @@ type SiteWatch struct {
 
 // Type implements Message.
 func (SiteWatch) Type() MessageType { return MessageSiteWatch }
+
+// PathSuspicion asks the designated member of the sender's PoP to test paths to PoP. It has a bit for each provider.
+type PathSuspicion struct {
+	PoP                                 PoPID
+	LossyProviders, MTULimitedProviders uint8
+}
+
+// Type implements Message.
+func (PathSuspicion) Type() MessageType { return MessagePathSuspicion }
 
 // RouterList precedes the IDs of sites whose WireGuard routers are attached to the sender, between members of a PoP.
 type RouterList struct{}

@@ -88,11 +88,14 @@ const (
 	// it can end the diversion.
 	TreatmentDiverted
 	// TreatmentSecondCopy marks the second of two divergent copies, from an edge or to it.
-	// It is never hinted.
 	TreatmentSecondCopy
+	// TreatmentFallback marks the second copy that the standby PoP gets while no PoP answers the edge.
+	TreatmentFallback
 
 	// StandbyTreatments are those that involve the standby PoP.
-	StandbyTreatments = TreatmentHedged | TreatmentDiverted
+	StandbyTreatments = TreatmentHedged | TreatmentDiverted | TreatmentFallback
+	// CopyTreatments describe one copy instead of its flow, and are never hinted.
+	CopyTreatments = TreatmentSecondCopy | TreatmentFallback
 )
 
 // AccessPacket is the value of a RecordPacket.

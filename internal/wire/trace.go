@@ -19,8 +19,8 @@ type TraceReply struct {
 type TracedPath struct {
 	// Provider is AnyProvider if there is no path.
 	Provider ProviderID
-	// Quality is a health.State.
-	Quality uint8
+	// State is a health.State.
+	State uint8
 	// These are 0 unless the path leads to an edge.
 	RoundTripMicros uint32
 	LossPermille    uint16

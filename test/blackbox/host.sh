@@ -31,21 +31,24 @@ create_node() {
 create_token() { vasterline token join "$1" "$2" --timeout 2m --output json | jq -r '.secrets[0]'; }
 create_replica() { create_node controller replica "$@" --address={a="$address":7099,b="$address":7199,c="$address":7299,d="$address":7399}; }
 
+# copy_profile DIRECTORY syncs the copy, which would otherwise be empty after a power loss.
+copy_profile() { cp "$1/admin.yaml" "$state" && sync "$VASTERLINE_PROFILE"; }
+
 # init_cluster writes the admin.yaml that the other hosts need.
 init_cluster() {
 	create_replica init
-	cp "$state/controller-replica/credentials/admin.yaml" "$state"
+	copy_profile "$state/controller-replica/credentials"
 	cp "$state/admin.yaml" "$output"
 }
 
 join_replica() {
-	cp "$bundle/admin.yaml" "$state"
+	copy_profile "$bundle"
 	create_replica join "$(create_token replica "$address")"
 	start_nodes
 }
 
 apply_backbone() {
-	cp "$bundle/admin.yaml" "$state"
+	copy_profile "$bundle"
 	jq .backbone "$bundle/topology.json" | vasterline apply -f -
 }
 
@@ -61,7 +64,7 @@ join_node() {
 }
 
 join_nodes() {
-	cp "$bundle/admin.yaml" "$state"
+	copy_profile "$bundle"
 	list_nodes '.role != "lan"' | xargs -r -P 32 -L 1 "$0" "$address" "$state" "$output" join_node
 	start_nodes
 }

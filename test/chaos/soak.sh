@@ -55,8 +55,8 @@ print_sample() {
 	}' <<<"$metrics"
 }
 
-# Compares each resource's peak in the last third of the run with its peak in the second third. A peak
-# needs two consecutive samples, because a replica that resumes starts all waiting requests at once.
+# Compares each resource's peak in the last third of the run with its peak in the second third. That of
+# goroutines needs two consecutive samples, because a replica that resumes starts all waiting requests at once.
 check_samples() {
 	awk -v duration_s=$duration_s '
 		NR == 1 { split($0, names); next }
@@ -64,10 +64,10 @@ check_samples() {
 			third = $1 < duration_s ? int(3 * $1 / duration_s) : 2
 			nodes[$2]
 			for (column = 3; column <= 7; column++) {
-				held = $column < previous[$2, column] + 0 ? $column : previous[$2, column] + 0
-				if (held > peak[$2, column, third]) peak[$2, column, third] = held
-				previous[$2, column] = $column
+				value = column == 4 && previous_goroutines[$2] + 0 < $4 ? previous_goroutines[$2] + 0 : $column
+				if (value > peak[$2, column, third]) peak[$2, column, third] = value
 			}
+			previous_goroutines[$2] = $4
 		}
 		END {
 			slack[3] = 8192; slack[4] = 10; slack[5] = 10; slack[6] = 1024

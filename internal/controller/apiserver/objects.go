@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,8 @@ import (
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // watchBarrierInterval bounds how long a stream stays open on a replica without a majority.
@@ -21,6 +24,9 @@ func (s *server) Apply(ctx context.Context, request *connect.Request[vasterlinev
 	command := &statev1.Command{RequestId: request.Msg.RequestId, Request: &statev1.Command_Apply{Apply: request.Msg}}
 	if !request.Msg.DryRun {
 		result, err := s.proposeCommand(ctx, writerRoles, command)
+		if err == nil {
+			err = s.confirmPublication(ctx, result.GetSummary().GetRevision())
+		}
 		return connect.NewResponse(result.GetSummary()), err
 	}
 	if err := admitLargeResponse(ctx); err != nil {
@@ -35,6 +41,18 @@ func (s *server) Apply(ctx context.Context, request *connect.Request[vasterlinev
 	}
 	preview, err := state.Preview(addCaller(ctx, command))
 	return connect.NewResponse(preview), err
+}
+
+// confirmPublication returns nil once a PoP holds revision or, failing that, a leader with a majority can
+// still send it. An election would otherwise delay an acknowledged change by more than 2 s.
+func (s *server) confirmPublication(ctx context.Context, revision uint64) error {
+	if s.WaitForReceipt(ctx, wire.ConfigVersion{Generation: uint8(s.Machine.State().Generation()), Revision: revision}) {
+		return nil
+	}
+	if err := s.Store.Barrier(ctx); err != nil {
+		return fmt.Errorf("%w: revision %d is committed, but no PoP has confirmed it: %s", store.ErrUnknownOutcome, revision, err.Error())
+	}
+	return nil
 }
 
 func (s *server) Get(ctx context.Context, request *connect.Request[vasterlinev1.GetRequest]) (*connect.Response[vasterlinev1.GetResponse], error) {

@@ -16,6 +16,7 @@ import (
 	"vasterline.dev/vasterline/internal/config"
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/pki"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const minCompressedBytes = 16 << 10
@@ -29,6 +30,8 @@ type Options struct {
 	RootSigner *TokenSigner
 	// ListSoftware returns the last report of every replica and PoP.
 	ListSoftware func() []*vasterlinev1.NodeSoftware
+	// WaitForReceipt reports whether a version can reach the PoPs without the controller.
+	WaitForReceipt func(context.Context, wire.ConfigVersion) bool
 	// NetworkHandler serves NetworkService while this replica leads.
 	NetworkHandler http.Handler
 	// ReplicaTransport reaches the NetworkHandler of another replica.

@@ -19,7 +19,7 @@ const (
 // needsEpoch reports whether tables are worth the CPU time that an epoch costs every PoP. A table
 // of an earlier term is always replaced, so that the PoP refuses what a deposed leader may still send.
 func (l *leader) needsEpoch(now time.Time, topology *solver.Topology, tables map[wire.PoPID]*route.Table) bool {
-	acceptsAnyChange := l.previous == nil || l.previous.Config != l.appliedConfig ||
+	acceptsAnyChange := l.previous == nil || l.previous.Config != l.appliedConfig || !slices.Equal(l.activeSets, l.publishedSets) ||
 		now.Sub(l.publishedAt) >= refreshInterval || !hasSameStates(l.previous.Topology, topology)
 	for id, table := range tables {
 		known := l.tables[id]
@@ -45,7 +45,7 @@ func (l *leader) affectsTraffic(before, after *route.Table) bool {
 			continue
 		}
 		tolerance := 0.0
-		if slices.ContainsFunc(l.classes, func(class solver.Class) bool { return class.ID == entry.Class && class.IsBulk }) {
+		if l.isBulk(entry.Class) {
 			tolerance = bulkTolerance
 		}
 		previous := before.Find(entry.Egress, entry.Class)

@@ -40,6 +40,8 @@ type demandEstimator map[demandKey]*demandEstimate
 type demandEstimate struct {
 	solver.Demand
 	seenAt time.Time
+	// limitedAt is when a bulk demand last filled its limit.
+	limitedAt time.Time
 	// recentBps is a moving mean for a latency class. For bulk it is the peak since confirmedAt,
 	// the time of the last sample that was close to RateBps.
 	recentBps   float64
@@ -89,7 +91,7 @@ func (e *demandEstimate) updateLatency(offeredBps float64) {
 // If the traffic does not follow, the estimate falls back after peakHoldTime.
 func (e *demandEstimate) updateBulk(offeredBps, limitBps float64) {
 	if offeredBps >= limitBps*limitedFraction {
-		offeredBps = max(offeredBps, 2*limitBps)
+		offeredBps, e.limitedAt = max(offeredBps, 2*limitBps), e.seenAt
 	}
 	if offeredBps > e.RateBps*(1+riseFraction) {
 		e.RateBps = offeredBps
@@ -114,10 +116,12 @@ func sumLimits(table *route.Table, key demandKey) (limitBps float64) {
 	return limitBps
 }
 
-func (e demandEstimator) listDemands() []solver.Demand {
+func (e demandEstimator) listDemands(seenSince time.Time) []solver.Demand {
 	demands := make([]solver.Demand, 0, len(e))
 	for _, estimate := range e {
-		demands = append(demands, estimate.Demand)
+		if !estimate.seenAt.Before(seenSince) {
+			demands = append(demands, estimate.Demand)
+		}
 	}
 	return demands
 }

@@ -3,9 +3,9 @@ package planner
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
-	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/controller/linkstate"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/solver"
@@ -43,12 +43,14 @@ type leader struct {
 	publishedAt    time.Time
 	// publishTimes holds those of the epochs after the settled one, oldest first.
 	publishTimes []time.Time
+	// activeSets apply to the next solve, and publishedSets applied to the last one.
+	activeSets, publishedSets []*reservationSet
 	// previous is nil until the first solve.
 	previous *Snapshot
 }
 
 type ingress struct {
-	report  *controlv1.Report
+	report  ReceivedReport
 	demands demandEstimator
 }
 
@@ -114,7 +116,7 @@ func (l *leader) readInput() (urgentAt time.Time) {
 	l.appliedVersion = l.version
 	var reports []ReceivedReport
 	for id, report := range l.reports {
-		if state := l.ingresses[id]; state == nil || state.report != report.Report {
+		if state := l.ingresses[id]; state == nil || state.report.Report != report.Report {
 			reports = append(reports, report)
 		}
 	}
@@ -124,6 +126,9 @@ func (l *leader) readInput() (urgentAt time.Time) {
 		}
 	}
 	clear(l.installed)
+	if l.readReservations() {
+		urgentAt = time.Now().Add(-coalescingDelay)
+	}
 	l.mutex.Unlock()
 
 	if config != l.appliedConfig {
@@ -143,7 +148,7 @@ func (l *leader) applyReport(report ReceivedReport) (isUrgent bool) {
 	if l.ingresses[id] == nil {
 		l.ingresses[id] = &ingress{demands: demandEstimator{}}
 	}
-	l.ingresses[id].report = report.Report
+	l.ingresses[id].report = report
 	hasChanged, err := l.database.Update(report.Report, report.ReceivedAt)
 	if err != nil {
 		l.errorCount.WithLabelValues("invalid_report").Inc()
@@ -151,6 +156,10 @@ func (l *leader) applyReport(report ReceivedReport) (isUrgent bool) {
 		return false
 	}
 	return l.ingresses[id].demands.update(report, l.classes, l.tables[id]) || hasChanged
+}
+
+func (l *leader) isBulk(id wire.ClassID) bool {
+	return slices.ContainsFunc(l.classes, func(class solver.Class) bool { return class.ID == id && class.IsBulk })
 }
 
 func (l *leader) solve(now time.Time) {
@@ -162,14 +171,14 @@ func (l *leader) solve(now time.Time) {
 	}
 	l.updatePacketSizes()
 	l.setPacketRateLimits(input.Topology)
-	for id, state := range l.ingresses {
-		input.Demands[id] = state.demands.listDemands()
+	for id := range l.ingresses {
+		input.Demands[id] = l.listDemands(id)
 	}
 	maps.DeleteFunc(l.tables, func(id wire.PoPID, _ *route.Table) bool {
 		_, exists := input.Topology.FindPoP(id)
 		return !exists
 	})
-	plan := solver.Solve(input)
+	plan := l.solveWithReservations(input)
 	l.solveSeconds.Observe(time.Since(now).Seconds())
 
 	var reroutes []reroute
@@ -177,6 +186,10 @@ func (l *leader) solve(now time.Time) {
 		l.publishEpoch(plan.Tables)
 		reroutes = findReroutes(l.tables, plan.Tables)
 		maps.Copy(l.tables, plan.Tables)
+	}
+	l.publishedSets = l.activeSets
+	for _, set := range l.publishedSets {
+		set.markPublished()
 	}
 	snapshot := &Snapshot{
 		Config: l.appliedConfig, PlannedVersion: l.appliedVersion, Topology: input.Topology, Plan: plan,

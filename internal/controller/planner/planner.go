@@ -10,6 +10,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -37,6 +38,10 @@ type Planner struct {
 	memberReports map[wire.PoPID]MemberReports
 	installed     map[wire.PoPID]*route.Table
 	snapshot      *Snapshot
+	// sitePoPs holds the names of each site's PoPs, by site ID.
+	sitePoPs        map[uint32][]string
+	reservationSets []*reservationSet
+	handoverTimes   map[solver.Handover]time.Time
 	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
 	replacedVersions []replacedVersion
 }
@@ -65,6 +70,8 @@ func New(options Options) *Planner {
 		options:       options,
 		wakeup:        make(chan struct{}, 1),
 		config:        &Config{},
+		handoverTimes: map[solver.Handover]time.Time{},
+		sitePoPs:      map[uint32][]string{},
 		reports:       map[wire.PoPID]ReceivedReport{},
 		memberReports: map[wire.PoPID]MemberReports{},
 		installed:     map[wire.PoPID]*route.Table{},
@@ -81,6 +88,7 @@ func (p *Planner) ApplyConfig(update *vasterlinev1.ConfigUpdate) {
 		}
 		p.version = wire.NewConfigVersion(update)
 		p.config = p.config.apply(update)
+		p.recordSites(update)
 		for _, object := range update.Deleted { // A new PoP may reuse the ID.
 			delete(p.reports, wire.PoPID(object.GetPop().GetId()))
 			delete(p.memberReports, wire.PoPID(object.GetPop().GetId()))

@@ -78,6 +78,7 @@ type Publisher struct {
 	sessions map[uint64]*session
 	// publication is nil unless this replica leads.
 	publication *publication
+	receipts    receipts
 }
 
 // publication is the immutable state that sessions bring their PoPs to.
@@ -90,6 +91,7 @@ type publication struct {
 // New returns a publisher that does not lead.
 func New(options Options) *Publisher {
 	p := &Publisher{options: options, highWaterMarkKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}}
+	p.receipts.advanced = make(chan struct{})
 	p.signer = &configSigner{source: options.Config, authority: options.Authority, highWaterMarkKey: p.highWaterMarkKey, config: &revision.Config{}}
 	p.Collector = prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vasterline_controller_connected_pops",
@@ -110,6 +112,7 @@ func (p *Publisher) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	goroutines.Go(func() { p.watchConfig(ctx) })
+	goroutines.Go(func() { p.requestReceipts(ctx) })
 	for {
 		conn, err := listener.Accept()
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/feature"
+	"vasterline.dev/vasterline/internal/revision"
 )
 
 // minStagedObjectCount is the size from which a configuration takes several round trips to send.
@@ -59,7 +60,7 @@ func (r *configRound) getFrame(base *controlv1.ConfigVersion) (*configFrame, err
 func extractTopology(update *vasterlinev1.ConfigUpdate) *vasterlinev1.ConfigUpdate {
 	topology := &vasterlinev1.ConfigUpdate{Full: true}
 	for _, object := range update.GetPut() {
-		if object.GetProvider() != nil || object.GetPop() != nil || object.GetClass() != nil {
+		if revision.DescribesPeers(object) || object.GetClass() != nil {
 			topology.Put = append(topology.Put, object)
 		}
 	}

@@ -47,7 +47,12 @@ func (s *session) sendPublication(latest *publication, confirmationID uint64) er
 	if err != nil || state == nil || state.term != latest.leadership.Term {
 		return err
 	}
-	if err := s.sendConfig(state, latest.round); err != nil {
+	if s.needsReceipt.Swap(false) {
+		err = s.sendConfigForReceipt(state)
+	} else {
+		err = s.sendConfig(state, latest.round)
+	}
+	if err != nil {
 		return err
 	}
 	return errors.Join(s.sendConfirmation(state, confirmationID), s.sendRoutes(state, latest.tables[s.pop]), s.sendReplicas(state), s.renewCertificate())

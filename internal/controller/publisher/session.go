@@ -57,6 +57,9 @@ type session struct {
 	wasInterrupted  atomic.Bool
 	expectsSnapshot atomic.Bool
 	confirmationID  atomic.Uint64
+	needsReceipt    atomic.Bool
+	// receiptAt is guarded by Publisher.mutex.
+	receiptAt time.Time
 	// pendingTraces maps the ID of each TraceCommand to the channel for its result.
 	pendingTraces sync.Map
 
@@ -164,6 +167,9 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		}
 		if id := message.ConfirmationId; id != 0 && s.confirmationID.Swap(id) != id {
 			s.wakeSender()
+		}
+		if held := message.GetHeldVersion(); held.GetRevision() != 0 {
+			s.handleReceipt(wire.NewConfigVersion(held))
 		}
 		if config := message.GetHeldConfig(); config != nil {
 			s.handleHeldConfig(config)

@@ -100,6 +100,24 @@ func TestStretchUsesTheFasterCopy(t *testing.T) {
 	assert.Zero(t, result.PathChanges)
 }
 
+func TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns(t *testing.T) {
+	for provider, failures := range map[wire.ProviderID][]report.Promise{0: nil, 1: {report.LatencyStretch}} {
+		f := newFixture()
+		f.getPath(1, 2, 0).Delay, f.getPath(1, 2, 1).Delay = 70*time.Millisecond, 75*time.Millisecond
+		f.Run.Timeline.Drains = []evidence.Drain{{PoP: 0, Interval: newInterval(0, 99)}} // Either PoP is then allowed.
+		f.addFlow(scenario.ClassTrading, func(sendTime time.Duration) outcome {
+			if sendTime < 19500*time.Millisecond {
+				return outcome{path: newPath(0, 1, 2), secondPath: newPath(1, 1, 2)}
+			}
+			if sendTime < 19600*time.Millisecond {
+				return outcome{path: newPath(provider, 0, 2), secondPath: newPath(1, 0, 2)}
+			}
+			return outcome{path: newPath(0, 0, 2), secondPath: newPath(1, 0, 2)}
+		})
+		f.checkRun(t, failures...)
+	}
+}
+
 func TestOnePacketOnAnotherProviderCounts(t *testing.T) {
 	f := newFixture()
 	f.addDisturbedFlow(scenario.ClassVoice, newInterval(10.5, 10.52), outcome{path: newPath(1, 0, 2)})
@@ -127,6 +145,18 @@ func TestAvoidedPrimaryPoPFails(t *testing.T) {
 	f := newFixture()
 	f.addConstantFlow(scenario.ClassVoice, outcome{path: newPath(0, 0)}).Destination = 1
 	assert.Equal(t, 1, f.checkRun(t, report.LatencyStretch).LatencyStretch.OffPrimaryPoP, "local delivery by the secondary")
+}
+
+func TestLostDiskDoesNotMergeTwoFailuresOfAPrimaryPoP(t *testing.T) {
+	failedOnce, failedTwice := newFixture(), newFixture()
+	for _, f := range []*fixture{failedOnce, failedTwice} {
+		f.addConstantFlow(scenario.ClassVoice, outcome{path: newPath(0, 1, 2)})
+		f.killNodes(newInterval(1, 2), evidence.RolePoP, 0)
+		f.Run.Timeline.NodeOutages[0].IsDiskEmpty = true
+	}
+	failedOnce.checkRun(t, report.LatencyStretch)
+	failedTwice.killNodes(newInterval(3, 4), evidence.RolePoP, 0)
+	failedTwice.checkRun(t)
 }
 
 func TestSearchMatchesEnumeration(t *testing.T) {

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,21 @@ func TestCallsFindADetourAfterACableCut(t *testing.T) {
 	}
 }
 
+// The fault also cuts the idle providers from fra back to sin, which fra learns only from missed probes.
+func TestNoticeReturnsOnTheProviderOfItsPacket(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 5}, func(b *backbone) {
+		b.network.applyFault("{action: set_paths, from: fra, to: sin, one_way: true, providers: d, add_delay_ms: 60}")
+		call := b.startFlow(voice, sin, iad)
+		time.Sleep(3 * time.Second)
+		require.Equal(b.t, "sin-d-fra-a-iad", b.describeRoute(call))
+		b.assertMaxGap(observeFlows(b.flows, time.Second, func() {
+			b.network.applyFault("{action: set_paths, from: fra, to: sin, providers: [a, b, c], down: true}")
+			b.network.applyFault("{action: set_paths, from: fra, to: [iad, lhr], down: true}")
+		}), 450*time.Millisecond)
+	})
+}
+
 func TestCallsLeaveAPoPWithoutABackboneBeforeItsLinksAreDown(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 47, popCount: 6}, func(b *backbone) {
@@ -48,4 +64,14 @@ events:
 - {at: 8s, for: 1.93s, action: cut_cable, cable: pacific-north}`))
 	require.NoError(t, err)
 	playScenario(t, description)
+}
+
+func (b *backbone) describeRoute(traced *flow) string {
+	topology := b.network.topology
+	names := []string{topology.PoPs[topology.Sites[traced.source].PrimaryPoP].Name}
+	for _, path := range b.listFlowPaths(traced) {
+		_, next, provider := topology.SplitPathID(path)
+		names = append(names, topology.Providers[provider], topology.PoPs[next].Name)
+	}
+	return strings.Join(names, "-")
 }

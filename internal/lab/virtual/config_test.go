@@ -25,6 +25,8 @@ type configStore struct {
 
 func (s *configStore) GetConfig() *revision.Config { return s.config.Load() }
 
+func (s *configStore) GetClaimedConfig() *revision.Config { return s.GetConfig() }
+
 func (s *configStore) RequestConfirmation() { s.requestedConfirmation.Add(1) }
 
 func (s *configStore) IsConfirmed() bool {
@@ -55,6 +57,8 @@ func (b *backbone) restoreConfig(process *popProcess, node *pop.Node) {
 		restored, err := new(revision.Config).ApplyUpdate(stored.BuildStoredSnapshot())
 		require.NoError(b.t, err)
 		require.NoError(b.t, store.AdoptConfig(restored))
+	} else {
+		require.NoError(b.t, node.ApplyConfig(process.storedPeers))
 	}
 	node.SpreadConfig(store, b.authority.Verifier())
 	process.store.Store(store)
@@ -73,6 +77,7 @@ func (b *backbone) commitUpdate(update *v1.ConfigUpdate) {
 	require.NoError(b.t, err)
 	config, err = config.Sign(b.authority, nil)
 	require.NoError(b.t, err)
+	b.planner.PrepareConfig(b.t.Context(), update)
 	b.config.Store(config)
 	b.planner.ApplyConfig(update)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,11 @@ func (f *flow) buildPacket(sequence int) []byte {
 }
 
 func (b *backbone) startFlow(kind trafficKind, source, destination int) *flow {
+	return b.scheduleFlow(kind, source, destination, 0, math.MaxInt)
+}
+
+// scheduleFlow sends packetCount packets, the first within a packet interval after startDelay.
+func (b *backbone) scheduleFlow(kind trafficKind, source, destination int, startDelay time.Duration, packetCount int) *flow {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	started := &flow{trafficKind: kind, source: source, destination: destination, header: ippacket.Flow{
@@ -70,7 +76,7 @@ func (b *backbone) startFlow(kind trafficKind, source, destination int) *flow {
 	b.flows = append(b.flows, started)
 	phase := time.Duration(b.random.Int64N(int64(kind.interval)))
 	b.startTask(func(ctx context.Context) error {
-		for sequence, delay := 0, phase; ctxtime.Sleep(ctx, delay) == nil; sequence, delay = sequence+1, kind.interval {
+		for sequence, delay := 0, startDelay+phase; sequence < packetCount && ctxtime.Sleep(ctx, delay) == nil; sequence, delay = sequence+1, kind.interval {
 			started.mutex.Lock()
 			started.sendTimes, started.deliveryTimes = append(started.sendTimes, time.Now()), append(started.deliveryTimes, time.Time{})
 			started.mutex.Unlock()

@@ -111,3 +111,17 @@ func TestEdgeFollowsAMoveThatIsUndoneAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnToFormerPoPsLosesNothing(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 2, popCount: 4}, func(b *backbone) {
+		flows := []*flow{b.startFlow(voice, 0, 2), b.startFlow(voice, 2, 0)}
+		b.assertNoLoss(observeFlows(flows, time.Second, func() {
+			for _, pops := range slices.Repeat([][]string{{"lhr", "sin"}, {"sjc", "iad"}}, 2) {
+				b.sites[2].object.Pops = pops
+				b.putObjects(v1.NewObject(b.sites[2].object))
+				time.Sleep(45 * time.Second) // The edge discards its sessions after twice wire.MoveOverlap.
+			}
+		}))
+	})
+}

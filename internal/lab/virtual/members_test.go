@@ -148,6 +148,21 @@ func TestRollingRestartOfMembersLosesNothing(t *testing.T) {
 	})
 }
 
+func TestReturnOfAllMembersLosesNothing(t *testing.T) {
+	runMembers(t, func(b *backbone, _ memberTraffic) {
+		for _, process := range b.members[0] {
+			process.stop()
+		}
+		time.Sleep(faultDuration)
+		b.assertNoLoss(observeFlows(b.flows, rejoinTime, func() {
+			for _, index := range b.random.Perm(len(b.members[0])) {
+				b.startMember(b.members[0][index])
+				time.Sleep(time.Duration(b.random.Int64N(int64(200 * time.Millisecond))))
+			}
+		}))
+	})
+}
+
 // memberFault impairs a member of iad for faultDuration, after which its result is called.
 type memberFault func(*backbone, *popProcess) (undo func())
 

@@ -1,6 +1,9 @@
 package virtual
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // sjc and iad are each other's secondary PoP, so iad is the last PoP of both sites.
 func TestFurtherFaultsOfALastPoPThatWorksOneWay(t *testing.T) {
@@ -15,7 +18,7 @@ events:
 	for direction, selector := range map[string]string{"sends": "to: iad", "receives": "from: iad"} {
 		for name, events := range map[string]string{
 			"restart": "- {at: 4s, for: 1s, action: kill, pop: iad}",
-			"loss":    "- {at: 4s, action: set_paths, from: iad, providers: a, loss_percent: 4}",
+			"loss":    "- {at: 4s, action: set_paths, providers: a, loss_percent: 4}",
 			"provider outage without a controller": `
 - {at: 3s, action: partition, pops: all}
 - {at: 4s, action: set_paths, providers: [a, b, d], down: true}`,
@@ -25,6 +28,22 @@ events:
 			})
 		}
 	}
+}
+
+// Nothing that iad measures can leave it, so the calls may exceed their stretch, which is a known violation.
+func TestFlowsReachALastPoPThatTheControllerTakesForDead(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 5}, func(b *backbone) {
+		flows := []*flow{b.startFlow(voice, lhr, iad), b.startFlow(sparse, sin, iad), b.startFlow(voice, sin, sjc)}
+		time.Sleep(time.Second)
+		b.assertMaxGap(observeFlows(flows, 4*time.Second, func() {
+			b.pops[sjc].stop()
+			b.network.applyFault("{action: set_paths, from: iad, one_way: true, down: true}")
+			b.network.applyFault("{action: partition, pops: iad}")
+			time.Sleep(3 * time.Second)
+			b.network.applyFault("{action: set_paths, providers: [a, b, d], down: true}")
+		}), recoveryLimit)
+	})
 }
 
 // The replies to route probes return over links between members that carry no packet on that provider.

@@ -38,6 +38,8 @@ type popProcess struct {
 	// These are guarded by backbone.mutex.
 	node         *pop.Node
 	storedRoutes *route.Table
+	// storedPeers outlasts a lost disk.
+	storedPeers *v1.ConfigUpdate
 	// missedRoutes is the last table that a partition kept from the PoP.
 	missedRoutes *route.Table
 }
@@ -130,6 +132,11 @@ func (b *backbone) replaceDisk(process *popProcess, replacement disk) {
 	defer b.mutex.Unlock()
 	if process.missedRoutes == nil || process.storedRoutes != nil && process.storedRoutes.Epoch > process.missedRoutes.Epoch {
 		process.missedRoutes = process.storedRoutes
+	}
+	if held := process.store.Load().GetConfig(); !held.IsEmpty() {
+		update, err := revision.DecodeUpdate(held.BuildUpdate(wire.ConfigVersion{}))
+		require.NoError(b.t, err)
+		process.storedPeers = &v1.ConfigUpdate{Full: true, Put: slices.DeleteFunc(update.GetPut(), func(o *v1.Object) bool { return !revision.DescribesPeers(o) })}
 	}
 	process.storedRoutes = replacement.routes
 	process.store.Load().config.Store(replacement.config)

@@ -45,6 +45,9 @@ func (n *network) carryThroughQueues(datagram memnet.Datagram, path queueKey, pa
 	if !ok {
 		return
 	}
+	if n.observe != nil {
+		n.observe(datagram)
+	}
 	queue := n.queues[path]
 	queue.lastArrivalAt = queue.lastArrivalAt.Add(time.Nanosecond) // Jitter keeps the order.
 	if arrivalAt := sentAt.Add(datagram.Delay); arrivalAt.After(queue.lastArrivalAt) {

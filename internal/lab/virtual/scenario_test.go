@@ -2,6 +2,8 @@ package virtual
 
 import (
 	"cmp"
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +23,8 @@ import (
 // electionDuration is how long PoPs have no controller after its leader fails.
 const electionDuration = 2 * time.Second
 
+var hasScenarioBulk = flag.Bool("scenario-bulk", false, "play scenarios with their bulk traffic and capacity limits, on PoPs that wake every 10 ms like those of a lab")
+
 // player applies the events of a scenario to a backbone, and records the evidence for the lab's checker.
 type player struct {
 	*backbone
@@ -30,8 +34,8 @@ type player struct {
 	timeline *evidence.Timeline
 }
 
-// playScenario fails the test on each violation that the lab's checker finds. It omits bulk traffic,
-// capacity limits and changes of prefixes, and a fault of replicas is a partition of all PoPs.
+// playScenario fails the test on each violation that the lab's checker finds. It omits changes of prefixes and,
+// without -scenario-bulk, bulk traffic and capacity limits. A fault of replicas is a partition of all PoPs.
 func playScenario(t *testing.T, description *scenario.Scenario) {
 	planned, err := plan.Build(description, 0)
 	require.NoError(t, err)
@@ -39,7 +43,14 @@ func playScenario(t *testing.T, description *scenario.Scenario) {
 		seed: description.Seed, popCount: description.Underlay.PoPs, siteCount: description.Sites.Count, pathsFile: description.Underlay.PathsFile,
 		memberCounts: description.Underlay.Members, uplinkCount: description.Sites.Uplinks,
 	}
+	if *hasScenarioBulk {
+		options.pathMbps, options.portMbps = description.Underlay.PathCapacityMbps, description.Underlay.PortCapacityMbps
+		options.host = &busyHost{popWakeInterval: lateHost.popWakeInterval}
+	}
 	runBackbone(t, options, func(b *backbone) {
+		if *hasScenarioBulk {
+			b.assignTenants(planned)
+		}
 		topology, run := b.network.topology, &evidence.Run{Duration: description.Duration}
 		p := &player{
 			backbone: b, origin: time.Now(), timeline: &run.Timeline, observer: evidence.NewObserver(len(b.pops), len(topology.Providers), 0),
@@ -50,19 +61,35 @@ func playScenario(t *testing.T, description *scenario.Scenario) {
 		}
 		p.observer.StartRecording(0, description.Duration)
 		b.network.setObserver(p.observeDatagram)
-		plannedFlows := slices.DeleteFunc(planned.Flows, func(f plan.Flow) bool { return f.Class == scenario.ClassBulk })
+		plannedFlows := slices.DeleteFunc(planned.Flows, func(f plan.Flow) bool { return f.Class == scenario.ClassBulk && !*hasScenarioBulk })
 		for _, f := range plannedFlows {
-			b.startFlow(trafficKind{f.Header.DSCP, f.Interval, f.PacketBytes}, f.Source, f.Destination)
+			b.scheduleFlow(trafficKind{f.Header.DSCP, f.Interval, f.PacketBytes}, f.Source, f.Destination, f.Start.Truncate(f.Interval), f.PacketCount)
 		}
 		p.playEvents()
 		time.Sleep(description.Duration + maxFlightTime - p.readTime())
 		b.network.setObserver(nil)
 		run.Wire = p.observer.Collect()
 		p.collectTraffic(plannedFlows)
-		for _, violation := range checker.Check(p.input).Violations {
+		result := checker.Check(p.input)
+		t.Logf("bulk: %+v", result.Bulk)
+		for _, violation := range result.Violations {
 			t.Errorf("%s at %.3f s: %s: %s", violation.Promise, violation.TimeSeconds, violation.Flow, violation.Message)
 		}
 	})
+}
+
+// assignTenants matters only to the division of a full route.
+func (b *backbone) assignTenants(planned *plan.Plan) {
+	var objects []*v1.Object
+	for tenant := range planned.Scenario.Sites.Tenants {
+		objects = append(objects, v1.NewObject(&v1.Tenant{Name: fmt.Sprint("tenant", tenant), Id: uint32(2 + tenant)}))
+	}
+	for index, site := range b.sites {
+		site.object.Tenant = fmt.Sprint("tenant", planned.Sites[index].Tenant)
+		objects = append(objects, v1.NewObject(site.object))
+	}
+	b.putObjects(objects...)
+	time.Sleep(stableTime)
 }
 
 func (p *player) readTime() time.Duration { return time.Since(p.origin) }
@@ -86,7 +113,7 @@ func (p *player) collectTraffic(plannedFlows []plan.Flow) {
 		recorded := &run.Flows[index]
 		sent.mutex.Lock()
 		recorded.Label, recorded.Start = sent.header.Label(plan.ToSiteID(sent.source)), sent.sendTimes[0].Sub(p.origin)
-		recorded.PacketCount = recorded.CountDue(run.Duration)
+		recorded.PacketCount = min(recorded.CountDue(run.Duration), len(sent.sendTimes))
 		for sequence, sentAt := range sent.sendTimes[:recorded.PacketCount] {
 			recorder.RecordSend(index, sequence, sentAt.Sub(p.origin))
 			if deliveredAt := sent.deliveryTimes[sequence]; !deliveredAt.IsZero() {
@@ -119,7 +146,7 @@ func (p *player) playEvents() {
 	}
 	var steps []step
 	for _, event := range p.input.Scenario.Events {
-		if event.CapacityMbps != nil || event.Controller == scenario.ControllerFollower {
+		if event.CapacityMbps != nil && !*hasScenarioBulk || event.Controller == scenario.ControllerFollower {
 			continue
 		}
 		if event.Controller != "" {

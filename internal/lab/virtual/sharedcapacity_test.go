@@ -31,7 +31,7 @@ func TestRandomCapacityCutsWithMembers(t *testing.T) {
 	for offset := range *memberCutCount {
 		seeds = append(seeds, *firstCutSeed+offset)
 	}
-	if seeds == nil { // An overflow of each bottleneck. docs/guarantees.md lists the cuts that still fail.
+	if seeds == nil { // An overflow of each bottleneck. Some other seeds miss the floor of 65% (docs/performance.md).
 		seeds = []int64{9, 13, 14, 22}
 	}
 	for _, seed := range seeds {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 var (
@@ -29,8 +31,25 @@ func TestDefaultTrafficSpillsToTheSecondaryPoP(t *testing.T) {
 	}
 }
 
+var halfMbps = trafficKind{0, voice.interval, 1130}
+
+// The edge hears no PoP, and only the fallback copies reach one: its standby, iad.
+func TestFallbackCopiesOfASurplusFlowSpill(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{popCount: 5, pathMbps: 20, portMbps: 20}, func(b *backbone) {
+		for _, port := range b.pops[lhr].object.GetPorts() {
+			port.CapacityMbps = 1
+		}
+		b.putObjects(v1.NewObject(b.pops[lhr].object))
+		b.startFlows(halfMbps, 8, sjc, lhr)
+		b.network.applyFault("{action: set_uplink, pop: sjc, one_way: true, down: true}", sjc)
+		b.network.applyFault("{action: set_access, pop: sjc, down: true}", sjc)
+		time.Sleep(stableTime)
+		b.assertNoLoss(observeFlows(b.flows, time.Second, func() {}))
+	})
+}
+
 func (b *backbone) checkSpill(isOutbound bool) {
-	halfMbps := trafficKind{0, voice.interval, 1130}
 	b.startFlow(voice, lhr, iad)
 	b.startFlow(voice, iad, lhr)
 	for _, peer := range []int{iad, sin, sjc} {

@@ -57,6 +57,8 @@ type Agent struct {
 	replicaUpdates chan []*controlv1.ReplicaEndpoint
 	// config is what the node has. It changes under mutex.
 	config atomic.Pointer[revision.Config]
+	// claimedConfig also changes under mutex.
+	claimedConfig atomic.Pointer[revision.Config]
 
 	requestedConfirmation, receivedConfirmation atomic.Uint64
 	confirmationRequests                        chan struct{}
@@ -67,6 +69,8 @@ type Agent struct {
 	leader        *session
 	table         *route.Table
 	highWaterMark *controlv1.HighWaterMark
+	// receiptRequested is closed and replaced at each request.
+	receiptRequested chan struct{}
 	// needsSnapshot is set when the leader encodes the held objects differently, as another build may.
 	needsSnapshot bool
 }
@@ -74,11 +78,12 @@ type Agent struct {
 // New gives the node its stored configuration and routes, unless they are damaged or rolled back.
 func New(options Options) *Agent {
 	a := &Agent{options: options, storage: newStorage(options), replicaUpdates: make(chan []*controlv1.ReplicaEndpoint)}
-	a.confirmationRequests = make(chan struct{}, 1)
+	a.confirmationRequests, a.receiptRequested = make(chan struct{}, 1), make(chan struct{})
 	a.config.Store(&revision.Config{})
 	if err := a.restoreState(); err != nil {
 		options.Logger.Warn("stored state is unusable; waiting for the controller", "error", err)
 	}
+	a.claimedConfig.Store(a.GetConfig())
 	return a
 }
 
@@ -88,7 +93,7 @@ func (a *Agent) restoreState() (err error) {
 	}
 	config, err := a.storage.loadConfig(a.highWaterMark.ConfigVersion)
 	if err != nil {
-		return err
+		return errors.Join(err, a.restorePeers())
 	}
 	if err := a.updateNode(config.BuildDifference(a.GetConfig())); err != nil {
 		return err

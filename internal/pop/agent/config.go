@@ -1,13 +1,28 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/revision"
 	"vasterline.dev/vasterline/internal/wire"
 )
+
+// claimDelay lets the leader's next round reach the other PoPs. Under a steady write load, they would
+// otherwise all keep pulling from the one that gets each revision early for its receipt.
+const claimDelay = 250 * time.Millisecond
+
+// GetClaimedConfig implements spread.Store.
+func (a *Agent) GetClaimedConfig() *revision.Config { return a.claimedConfig.Load() }
+
+func (a *Agent) claimConfig(config *revision.Config) {
+	if !a.GetClaimedConfig().Version().IsAfter(config.Version()) {
+		a.claimedConfig.Store(config)
+	}
+}
 
 // GetConfig implements spread.Store.
 func (a *Agent) GetConfig() *revision.Config { return a.config.Load() }
@@ -20,7 +35,9 @@ func (a *Agent) AdoptConfig(config *revision.Config) error {
 	if err != nil || !config.Version().IsAfter(a.GetConfig().Version()) {
 		return err
 	}
-	return a.replaceConfig(config, highWaterMark)
+	err = a.replaceConfig(config, highWaterMark)
+	a.claimConfig(a.GetConfig())
+	return err
 }
 
 // RequestConfirmation implements spread.Store.
@@ -57,7 +74,28 @@ func (a *Agent) updateNode(encoded *controlv1.SignedConfig) error {
 	if err != nil {
 		return err
 	}
-	return a.options.Node.ApplyConfig(update)
+	if err := a.options.Node.ApplyConfig(update); err != nil {
+		return err
+	}
+	a.storage.storePeers(update)
+	return nil
+}
+
+// sendReceipts lets the replica acknowledge the writes that this PoP holds.
+func (s *session) sendReceipts(ctx context.Context) error {
+	for {
+		s.mutex.Lock()
+		requested := s.receiptRequested
+		s.mutex.Unlock()
+		if err := s.writeMessage(&controlv1.PopMessage{HeldVersion: s.GetConfig().BuildHeader().GetVersion()}); err != nil {
+			return err
+		}
+		select {
+		case <-requested:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // applyLeaderConfig follows the leader's sequence of updates in s.leaderConfig, because a peer may
@@ -76,5 +114,13 @@ func (s *session) applyLeaderConfig(message *controlv1.ControllerMessage) error 
 	if s.leaderConfig = next; s.GetConfig().Version().IsAfter(next.Version()) {
 		return nil
 	}
-	return s.replaceConfig(next, message.HighWaterMark)
+	if err := s.replaceConfig(next, message.HighWaterMark); err != nil {
+		return err
+	}
+	time.AfterFunc(claimDelay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.claimConfig(next)
+	})
+	return nil
 }

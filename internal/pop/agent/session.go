@@ -40,6 +40,8 @@ type session struct {
 	conn   net.Conn
 	logger *slog.Logger
 	cancel context.CancelCauseFunc
+	// writeSemaphore lets receipts bypass the sender's rate limit.
+	writeSemaphore chan struct{}
 	// subscriptions passes the sender a subscription when the replica leads, and nil when it resigns.
 	subscriptions chan *controlv1.Subscription
 	// replies passes the sender the answers to commands.
@@ -60,17 +62,27 @@ func (a *Agent) runSession(ctx context.Context, conn net.Conn, logger *slog.Logg
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &session{
-		Agent: a, conn: conn, logger: logger, cancel: cancel,
+		Agent: a, conn: conn, logger: logger, cancel: cancel, writeSemaphore: make(chan struct{}, 1),
 		subscriptions: make(chan *controlv1.Subscription), replies: make(chan *controlv1.PopMessage),
 	}
 	defer s.releaseLeader()
-	return transport.RunSession(ctx, conn, s.receiveMessages, s.sendMessages)
+	return transport.RunSession(ctx, conn, s.receiveMessages, s.runSenders)
+}
+
+func (s *session) writeMessage(message *controlv1.PopMessage) error {
+	s.writeSemaphore <- struct{}{}
+	defer func() { <-s.writeSemaphore }()
+	return transport.WriteMessage(s.conn, message)
+}
+
+func (s *session) runSenders(ctx context.Context) error {
+	if err := s.writeMessage(s.buildHello(feature.DescribePoP())); err != nil {
+		return err
+	}
+	return transport.RunSession(ctx, s.conn, s.sendReceipts, s.sendMessages)
 }
 
 func (s *session) sendMessages(ctx context.Context) error {
-	if err := transport.WriteMessage(s.conn, s.buildHello(feature.DescribePoP())); err != nil {
-		return err
-	}
 	limiter := rate.NewLimiter(rate.Every(minReportInterval), 2)
 	// Both are nil unless the replica leads.
 	var reportChanges, confirmationRequests <-chan struct{}
@@ -81,12 +93,12 @@ func (s *session) sendMessages(ctx context.Context) error {
 				reportChanges, confirmationRequests = s.options.Node.ReportChanges(), s.confirmationRequests
 				message := &controlv1.PopMessage{Kind: &controlv1.PopMessage_Subscription{Subscription: subscription}}
 				message.ConfirmationId = s.requestedConfirmation.Load()
-				if err := transport.WriteMessage(s.conn, message); err != nil {
+				if err := s.writeMessage(message); err != nil {
 					return err
 				}
 			}
 		case reply := <-s.replies:
-			if err := transport.WriteMessage(s.conn, reply); err != nil {
+			if err := s.writeMessage(reply); err != nil {
 				return err
 			}
 		case <-reportChanges:
@@ -104,7 +116,8 @@ func (s *session) sendMessages(ctx context.Context) error {
 		} else if s.getHighWaterMark() != s.sentHighWaterMark {
 			message = s.buildHello(nil)
 		}
-		if err := transport.WriteMessage(s.conn, message); err != nil {
+		message.HeldVersion = s.GetConfig().BuildHeader().GetVersion()
+		if err := s.writeMessage(message); err != nil {
 			return err
 		}
 	}
@@ -227,6 +240,10 @@ func (s *session) applyUpdate(message *controlv1.ControllerMessage) error {
 		if err := s.applyLeaderConfig(message); err != nil {
 			return fmt.Errorf("apply revision %d: %w", message.Config.Revision, err)
 		}
+	}
+	if message.RequestsReceipt {
+		close(s.receiptRequested)
+		s.receiptRequested = make(chan struct{})
 	}
 	if message.ConfirmationId != 0 {
 		s.receivedConfirmation.Store(message.ConfirmationId)

@@ -42,6 +42,7 @@ type storage struct {
 
 	mutex sync.Mutex
 	log   configLog
+	peers peerList
 	// highWaterMark is nil when it and log have been written.
 	highWaterMark *controlv1.HighWaterMark
 	// deferred holds the latest write of each kind until the next syncInterval ends.
@@ -187,7 +188,7 @@ func (s *storage) writeConfig() (err error) {
 	} else {
 		err = writeInPlace(s.getConfigPath(), os.O_APPEND, data)
 	}
-	err = errors.Join(err, writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, statefile.EncodeRecord(highWaterMark)))
+	err = errors.Join(err, s.writePeers(), writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, statefile.EncodeRecord(highWaterMark)))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -26,7 +26,9 @@ const (
 type DetourRound [DetoursPerRound]ProbeRequest
 
 type detourSearch struct {
+	// round is valid only in epoch, because the next one may drain one of its PoPs.
 	round     DetourRound
+	epoch     wire.Epoch
 	startedAt time.Duration
 	index     int
 }
@@ -38,10 +40,10 @@ func (t *Tracker) SearchDetours(now time.Duration, choice *Choice) (_ DetourRoun
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	search := &t.getPoP(egress).search
-	if now-search.startedAt < roundInterval {
+	if now-search.startedAt < roundInterval && search.epoch == choice.Table.Epoch {
 		return search.round, false
 	}
-	search.round, search.startedAt = DetourRound{}, now
+	search.round, search.epoch, search.startedAt = DetourRound{}, choice.Table.Epoch, now
 	for foundCount, remaining := 0, len(transits); foundCount < DetoursPerRound && remaining > 0; remaining-- {
 		search.index = (search.index + transitStride) % len(transits)
 		transit := transits[(search.index+int(t.self)+int(egress))%len(transits)]

@@ -61,7 +61,7 @@ func (f *fixture) pollProbes() []ProbeRequest {
 }
 
 func (f *fixture) answerProbe(probe wire.Probe) {
-	f.HandleProbeReply(f.now, egress, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
+	f.HandleProbeReply(f.now, wire.MemberID{PoP: egress}, wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault})
 }
 
 // answerProbesAfter advances the clock by delay and answers every probe that is then due.
@@ -88,6 +88,16 @@ func TestNoticeSelectsTheBackupUntilTheHoldDownEnds(t *testing.T) {
 	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 	f.answerProbesAfter(holdDown)
 	assert.Equal(t, primary, f.selectCopies()[0].Segments)
+}
+
+func TestCallsKeepAHeldDownPlannedRouteAndAreHedged(t *testing.T) {
+	f := newFixture()
+	f.SetNeighbor(f.now, primaryTransit, Neighbor{Grade: NewGrade(health.HeldDown)})
+	calls := f.selectCallRoutes().Routes[0]
+	assert.Equal(t, primary, calls.Copies[0].Segments)
+	assert.True(t, calls.Copies[0].NeedsHedge())
+	assert.Equal(t, backup, calls.Alternative.Segments)
+	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 }
 
 func TestBriefNoticesStartNoHoldDown(t *testing.T) {
@@ -133,11 +143,11 @@ func TestClassWithoutAnEntryUsesTheNextClassOrTheDirectRoute(t *testing.T) {
 func TestSiteNoticeAffectsOneEgressUntilAProbeIsAnswered(t *testing.T) {
 	f := newFixture()
 	f.HandleNotice(f.now, egress, wire.Notice{Site: site, Reason: health.PacketLoss})
-	assert.Equal(t, health.PacketLoss, f.GradeSite(f.now, egress, site, 0).Reason())
-	assert.Equal(t, health.NoFault, f.GradeSite(f.now, backupTransit, site, 0).Reason())
+	assert.Equal(t, health.PacketLoss, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, 0).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, wire.MemberID{PoP: backupTransit}, site, 0).Reason())
 	f.answerProbesAfter(time.Second)
 	f.answerProbesAfter(holdDown)
-	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, 0).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, 0).Reason())
 }
 
 func TestEpochRestoresARouteThatWasNoLongerProbed(t *testing.T) {
@@ -170,10 +180,10 @@ func TestPollsAreSpacedByTheNumberOfPendingTargets(t *testing.T) {
 	const siteCount = 1000
 	f := newFixture()
 	for id := range wire.SiteID(siteCount) {
-		f.GradeSite(f.now, egress, id+1, f.now)
+		f.GradeSite(f.now, wire.MemberID{PoP: egress}, id+1, f.now)
 	}
 	require.NotEmpty(t, f.pollProbes())
-	f.GradeSite(f.now, egress, siteCount+1, f.now)
+	f.GradeSite(f.now, wire.MemberID{PoP: egress}, siteCount+1, f.now)
 	assert.Equal(t, f.now+siteCount*pollIntervalPerTarget, f.NextPollTime())
 }
 
@@ -254,6 +264,16 @@ func TestRefusedProbeIsNotUnanswered(t *testing.T) {
 	}
 	f.now += retryInterval
 	assert.Len(t, f.pollProbes(), 1)
+}
+
+func TestSearchUsesNoDetourOfAnEarlierEpoch(t *testing.T) {
+	f := newFixture()
+	for _, transit := range []wire.PoPID{primaryTransit, backupTransit} {
+		f.table.Epoch++
+		f.table.TransitPoPs = []wire.PoPID{transit}
+		round, _ := f.SearchDetours(f.now, f.selectCallRoutes())
+		assert.Equal(t, wire.NewSegmentList(ingress, transit, egress), round[0].Segments)
+	}
 }
 
 func TestCorrelatedAlarmsStartASearchThatEndsWithTheFirstReply(t *testing.T) {

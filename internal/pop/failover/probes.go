@@ -39,7 +39,7 @@ func (t *Target) getReplyTimeout() time.Duration {
 
 // buildRequest returns the next probe and schedules the one after it.
 func (t *Target) buildRequest(now time.Duration) ProbeRequest {
-	t.unansweredCount++
+	t.unansweredCount, t.isWatched = t.unansweredCount+1, false
 	interval := retryInterval
 	if t.Grade().Fault >= health.HeldDown && (t.unansweredCount == 1 || t.unansweredCount == maxUnansweredProbes) {
 		interval = t.getReplyTimeout()
@@ -85,19 +85,20 @@ func (t *Tracker) RecordUse(now time.Duration, route *Target) (wire.Probe, bool)
 }
 
 // HandleProbeReply processes a reply from sender.
-func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply wire.ProbeReply) {
+func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.MemberID, reply wire.ProbeReply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	probed, roundTrip := t.targets[reply.ID], wire.NewTimestamp(now).Sub(reply.SendTime)
 	if reply.ID&detourProbeFlag != 0 {
-		probed = t.getDetourTarget(now, reply.ID, sender)
+		probed = t.getDetourTarget(now, reply.ID, sender.PoP)
 	}
 	sentAt := now - roundTrip
-	if probed == nil || roundTrip < 0 || probed.request.Egress != sender || int64(sentAt) < probed.loweredAt.Load() {
+	if probed == nil || roundTrip < 0 || probed.request.Egress != sender.PoP || int64(sentAt) < probed.loweredAt.Load() {
 		return
 	}
 	probed.unansweredCount, probed.roundTrip = 0, min(roundTrip+1, activeProbeInterval)
 	probed.answeredAt.Store(int64(sentAt))
+	probed.answeredBy.Store(uint32(sender.Index))
 	if reply.SiteReason == health.NoFault {
 		probed.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
 	}
@@ -113,9 +114,9 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.PoPID, reply w
 	t.removeIfSettled(probed)
 }
 
-// removeIfSettled ends the polls of a target that is healthy and awaits no reply.
+// removeIfSettled ends the polls of a target that is healthy, and neither awaits a reply nor is watched.
 func (t *Tracker) removeIfSettled(polled *Target) (isSettled bool) {
-	if isSettled = polled.Grade().Reason() == health.NoFault && polled.unansweredCount == 0; isSettled {
+	if isSettled = polled.Grade().Reason() == health.NoFault && polled.unansweredCount == 0 && !polled.isWatched; isSettled {
 		delete(t.pending, polled)
 	}
 	return isSettled
@@ -159,10 +160,14 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 	return requests
 }
 
-// isWorthProbing slows the probes of a route over a failed link, whose own probes show its return.
+// isWorthProbing slows the probes of a route over a failed link, whose own probes show its return, and those
+// of a site without traffic. They must go on, because no epoch resets a site's grade before the next flow.
 func (t *Tracker) isWorthProbing(now time.Duration, polled *Target) bool {
-	return polled.isNeeded(now) &&
-		(polled.isSite() || getAge(&polled.nextProbeAt, now) >= activeProbeInterval || !t.hasFailedLink(polled))
+	isSlowProbeDue := getAge(&polled.nextProbeAt, now) >= activeProbeInterval
+	if polled.isSite() {
+		return polled.isNeeded(now) || isSlowProbeDue
+	}
+	return polled.isNeeded(now) && (isSlowProbeDue || !t.hasFailedLink(polled))
 }
 
 // detectTimeout runs when the next probe of polled is due.

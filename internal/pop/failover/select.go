@@ -128,6 +128,11 @@ func (s *selector) selectCandidate(best Candidate, excluded wire.SegmentList) Ca
 func (s *selector) evaluatePlanned(list wire.SegmentList, service wire.Service) Candidate {
 	s.releaseReplannedRoute(s.getRouteTarget(list.RemoveProviders()))
 	planned := s.evaluateList(list)
+	// The controller knows neither the hold-down of a route nor that of a link between undesignated
+	// members, so it plans no substitute, and a backup may be much slower.
+	if planned.Fault == health.HeldDown {
+		planned.Grade = Grade{health.NoFault, planned.Reason()}
+	}
 	planned.rank = planned.Rank(service)
 	s.confirmCandidate(planned)
 	return planned

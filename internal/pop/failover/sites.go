@@ -64,13 +64,13 @@ func (t *Tracker) updateSite(now time.Duration, site *Target, reason health.Reas
 }
 
 // GradeSite grades the link from egress to site. A link without a notice is healthy, unless doubtedAt
-// is the time of a recent move or restart. Then it counts as a fault until a later probe is answered.
-func (t *Tracker) GradeSite(now time.Duration, egress wire.PoPID, site wire.SiteID, doubtedAt time.Duration) Grade {
-	key := siteKey{site, egress}
+// is the time of a recent move or restart. Then that member must answer a later probe.
+func (t *Tracker) GradeSite(now time.Duration, egress wire.MemberID, site wire.SiteID, doubtedAt time.Duration) Grade {
+	key := siteKey{site, egress.PoP}
 	known := t.findSiteTarget(key)
-	if doubtedAt != 0 && (known == nil || max(known.loweredAt.Load(), known.answeredAt.Load()) < int64(doubtedAt)) {
+	if limit, ok := known.findUnconfirmedGrade(egress.Index, doubtedAt); ok {
 		t.mutex.Lock()
-		if known = t.getSiteTarget(now, key); t.lowerGrade(now, known, NewGrade(health.Unconfirmed)) {
+		if known = t.getSiteTarget(now, key); t.lowerGrade(now, known, limit) {
 			t.startProbing(now, known)
 		}
 		t.mutex.Unlock()
@@ -83,6 +83,18 @@ func (t *Tracker) GradeSite(now time.Duration, egress wire.PoPID, site wire.Site
 		refreshTime(&known.neededAt, now)
 	}
 	return grade
+}
+
+// findUnconfirmedGrade returns the grade of a site that needs a probe. t may be nil. An edge connects to each
+// member separately, so the answer of another one leaves a doubt, for which calls are hedged instead of moved.
+func (t *Target) findUnconfirmedGrade(member wire.MemberIndex, doubtedAt time.Duration) (limit Grade, ok bool) {
+	switch {
+	case doubtedAt == 0:
+		return Grade{}, false
+	case t == nil || max(t.loweredAt.Load(), t.answeredAt.Load()) < int64(doubtedAt):
+		return NewGrade(health.Unconfirmed), true
+	}
+	return Grade{health.NoFault, health.Unconfirmed}, t.answeredBy.Load() != uint32(member) && t.Grade().Reason() > health.Unconfirmed
 }
 
 // ListDoubtedSites returns the links to sites that traffic has recently avoided.
@@ -103,6 +115,6 @@ func (t *Tracker) WatchSite(now time.Duration, watch wire.SiteWatch) {
 	defer t.mutex.Unlock()
 	site := t.getSiteTarget(now, siteKey{watch.Site, watch.Egress})
 	site.neededAt.Store(int64(now))
-	site.unansweredCount = max(site.unansweredCount, 1) // Poll skips a healthy target that awaits no reply.
+	site.isWatched = true
 	t.addPending(site)
 }

@@ -13,9 +13,16 @@ func TestSiteIsProbedAgainAfterAReorderedReply(t *testing.T) {
 	f.HandleNotice(f.now, egress, wire.Notice{Site: site, Reason: health.ReportedDown})
 	earlier := f.pollProbes()[0].Probe
 	f.answerProbesAfter(retryInterval)
-	f.HandleProbeReply(f.now, egress, wire.ProbeReply{ID: earlier.ID, SendTime: earlier.SendTime, SiteReason: health.ReportedDown})
+	f.HandleProbeReply(f.now, wire.MemberID{PoP: egress}, wire.ProbeReply{ID: earlier.ID, SendTime: earlier.SendTime, SiteReason: health.ReportedDown})
 	f.answerProbesAfter(activeProbeInterval)
-	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, 0).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, 0).Reason())
+}
+
+func TestRecoveryOfASiteWithoutTrafficIsNoticed(t *testing.T) {
+	f := newFixture()
+	f.HandleNotice(f.now, egress, wire.Notice{Site: site, Reason: health.ReportedDown})
+	f.answerProbesAfter(2 * probeRetention)
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, 0).Reason())
 }
 
 func TestWatchedSiteNeedsNoSecondProbeAfterARestartOfItsEgress(t *testing.T) {
@@ -23,6 +30,16 @@ func TestWatchedSiteNeedsNoSecondProbeAfterARestartOfItsEgress(t *testing.T) {
 	restartedAt := f.now
 	f.WatchSite(f.now, wire.SiteWatch{Egress: egress, Site: site})
 	f.answerProbesAfter(retryInterval)
-	assert.Equal(t, health.NoFault, f.GradeSite(f.now, egress, site, restartedAt).Reason())
-	assert.Equal(t, health.Unconfirmed, f.GradeSite(f.now, egress, site+1, restartedAt).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, restartedAt).Reason())
+	assert.Equal(t, health.Unconfirmed, f.GradeSite(f.now, wire.MemberID{PoP: egress}, site+1, restartedAt).Reason())
+}
+
+func TestAnswerAfterARestartConfirmsASiteOnlyAtThatMember(t *testing.T) {
+	f := newFixture()
+	restartedAt, first, second := f.now, wire.MemberID{PoP: egress}, wire.MemberID{PoP: egress, Index: 1}
+	f.GradeSite(f.now, first, site, restartedAt)
+	f.answerProbesAfter(retryInterval)
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, first, site, restartedAt).Reason())
+	assert.Equal(t, health.NoFault, f.GradeSite(f.now, second, site, 0).Reason())
+	assert.Equal(t, Grade{health.NoFault, health.Unconfirmed}, f.GradeSite(f.now, second, site, restartedAt))
 }

@@ -25,13 +25,16 @@ type Target struct {
 	neededAt, lastUsedAt, busySince, nextProbeAt atomic.Int64
 	// loweredAt is when the grade last fell. Replies to earlier probes say nothing.
 	loweredAt atomic.Int64
-	// answeredAt is the send time of the probe that was last answered.
+	// answeredAt is the send time of the probe that was last answered, and answeredBy the wire.MemberIndex that did.
 	answeredAt atomic.Int64
+	answeredBy atomic.Uint32
 
 	// request lacks the fields that differ between probes. Its Segments are empty for a site.
 	request ProbeRequest
 
 	unansweredCount int
+	// isWatched means that the next probe is sent even if the target is healthy.
+	isWatched bool
 	// roundTrip is 0 until the first reply.
 	roundTrip time.Duration
 

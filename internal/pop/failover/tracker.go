@@ -2,7 +2,8 @@
 //
 // Each route, and each site behind an egress PoP, is a Target with a Grade of two parts. Its fault is
 // what is known to be wrong. Its doubt is an early alarm, which a stall raises too and which the next
-// probe reply ends. An expedited packet leaves its planned route only for a fault, and gets a second
+// probe reply ends. The hold-down of a planned route is a doubt too.
+// An expedited packet leaves its planned route only for a fault, and gets a second
 // copy while that route is in doubt. All other packets leave for either.
 //
 // The package performs no I/O, and takes the node's clock as an argument.
@@ -21,7 +22,7 @@ import (
 // Grade is the health of a link, a route, or the whole way to a site.
 type Grade struct {
 	Fault health.Reason
-	// Doubt is health.Unresponsive, health.Unconfirmed or health.NoFault.
+	// Doubt is health.Unresponsive, health.Unconfirmed, health.HeldDown or health.NoFault.
 	Doubt health.Reason
 }
 
@@ -41,6 +42,9 @@ func (g Grade) Rank(service wire.Service) health.Reason {
 
 // IsWorking reports whether packets are expected to arrive.
 func (g Grade) IsWorking() bool { return g.Reason() > health.Unconfirmed }
+
+// NeedsHedge reports whether an expedited packet should get a second copy on a better route.
+func (g Grade) NeedsHedge() bool { return g.Doubt != health.NoFault || g.Fault <= health.Unconfirmed }
 
 // Join returns the grade of g and next in series.
 func (g Grade) Join(next Grade) Grade {

@@ -26,6 +26,8 @@ const (
 // Store holds a PoP's configuration. Only AdoptConfig may block.
 type Store interface {
 	GetConfig() *revision.Config
+	// GetClaimedConfig returns the configuration that probes announce. It may briefly lag GetConfig.
+	GetClaimedConfig() *revision.Config
 	// AdoptConfig applies and stores config, unless the PoP has a later one.
 	AdoptConfig(config *revision.Config) error
 	// IsConfirmed reports whether a leader has sent its latest revision in answer to the last
@@ -93,7 +95,7 @@ func (e *Exchange[Peer]) Run(ctx context.Context) {
 }
 
 // GetStatus returns the claim for this PoP's probes.
-func (e *Exchange[Peer]) GetStatus() wire.ConfigStatus { return e.store.GetConfig().GetStatus() }
+func (e *Exchange[Peer]) GetStatus() wire.ConfigStatus { return e.store.GetClaimedConfig().GetStatus() }
 
 // HandleStatus records the claim in a probe from peer.
 func (e *Exchange[Peer]) HandleStatus(now time.Duration, peer Peer, status wire.ConfigStatus) {

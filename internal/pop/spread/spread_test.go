@@ -42,10 +42,12 @@ type testMesh struct {
 }
 
 func (p *testPoP) GetConfig() *revision.Config { return p.config.Load() }
-func (p *testPoP) IsConfirmed() bool           { return p.hasLeader.Load() }
-func (p *testPoP) RequestConfirmation()        {}
-func (p *testPoP) Now() time.Duration          { return time.Hour + time.Since(p.mesh.startTime) }
-func (p *testPoP) CountPeers() int             { return len(p.mesh.pops) - 1 }
+
+func (p *testPoP) GetClaimedConfig() *revision.Config { return p.GetConfig() }
+func (p *testPoP) IsConfirmed() bool                  { return p.hasLeader.Load() }
+func (p *testPoP) RequestConfirmation()               {}
+func (p *testPoP) Now() time.Duration                 { return time.Hour + time.Since(p.mesh.startTime) }
+func (p *testPoP) CountPeers() int                    { return len(p.mesh.pops) - 1 }
 
 func (p *testPoP) GetRoundTrip(peer int) time.Duration { return 2*oneWayDelay + time.Duration(peer) }
 

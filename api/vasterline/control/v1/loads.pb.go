@@ -311,6 +311,8 @@ type ResourceLoad struct {
 	// the periods of the clock that all members follow.
 	TestIndex     uint32   `protobuf:"varint,15,opt,name=test_index,json=testIndex,proto3" json:"test_index,omitempty"`
 	TestRatesKbps []uint32 `protobuf:"varint,16,rep,packed,name=test_rates_kbps,json=testRatesKbps,proto3" json:"test_rates_kbps,omitempty"`
+	// The number of this member's parts of the resource that their shares limit.
+	LimitedCount  uint32 `protobuf:"varint,17,opt,name=limited_count,json=limitedCount,proto3" json:"limited_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *ResourceLoad) GetTestRatesKbps() []uint32 {
 	return nil
 }
 
+func (x *ResourceLoad) GetLimitedCount() uint32 {
+	if x != nil {
+		return x.LimitedCount
+	}
+	return 0
+}
+
 var File_vasterline_control_v1_loads_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_loads_proto_rawDesc = "" +
@@ -483,7 +492,7 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\voffered_bps\x18\x03 \x01(\x02R\n" +
 	"offeredBps\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x04 \x01(\rR\tflowCount\"\x9d\x04\n" +
+	"flow_count\x18\x04 \x01(\rR\tflowCount\"\xc2\x04\n" +
 	"\fResourceLoad\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\rR\bprovider\x12\x1d\n" +
@@ -505,7 +514,8 @@ const file_vasterline_control_v1_loads_proto_rawDesc = "" +
 	"\funqueued_bps\x18\x0e \x01(\x02R\vunqueuedBps\x12\x1d\n" +
 	"\n" +
 	"test_index\x18\x0f \x01(\rR\ttestIndex\x12&\n" +
-	"\x0ftest_rates_kbps\x18\x10 \x03(\rR\rtestRatesKbpsB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
+	"\x0ftest_rates_kbps\x18\x10 \x03(\rR\rtestRatesKbps\x12#\n" +
+	"\rlimited_count\x18\x11 \x01(\rR\flimitedCountB?Z=vasterline.dev/vasterline/api/vasterline/control/v1;controlv1b\x06proto3"
 
 var (
 	file_vasterline_control_v1_loads_proto_rawDescOnce sync.Once

@@ -90,8 +90,10 @@ type PopMessage struct {
 	Kind isPopMessage_Kind `protobuf_oneof:"kind"`
 	// Changes when the PoP starts or resumes from a pause. The leader echoes each new value.
 	ConfirmationId uint64 `protobuf:"varint,21,opt,name=confirmation_id,json=confirmationId,proto3" json:"confirmation_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The configuration that the PoP has applied. Heartbeats and reports carry it, and a receipt has nothing else.
+	HeldVersion   *ConfigVersion `protobuf:"bytes,22,opt,name=held_version,json=heldVersion,proto3" json:"held_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopMessage) Reset() {
@@ -181,6 +183,13 @@ func (x *PopMessage) GetConfirmationId() uint64 {
 		return x.ConfirmationId
 	}
 	return 0
+}
+
+func (x *PopMessage) GetHeldVersion() *ConfigVersion {
+	if x != nil {
+		return x.HeldVersion
+	}
+	return nil
 }
 
 type isPopMessage_Kind interface {
@@ -370,9 +379,11 @@ type ControllerMessage struct {
 	// Echoes PopMessage.confirmation_id, after the configuration that was current when that arrived.
 	ConfirmationId uint64 `protobuf:"varint,21,opt,name=confirmation_id,json=confirmationId,proto3" json:"confirmation_id,omitempty"`
 	// RelayedHandshake.datagram of another PoP. Has a message to itself.
-	Handshake     []byte `protobuf:"bytes,22,opt,name=handshake,proto3" json:"handshake,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Handshake []byte `protobuf:"bytes,22,opt,name=handshake,proto3" json:"handshake,omitempty"`
+	// Asks the PoP to send every replica its held_version now.
+	RequestsReceipt bool `protobuf:"varint,23,opt,name=requests_receipt,json=requestsReceipt,proto3" json:"requests_receipt,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
@@ -487,6 +498,13 @@ func (x *ControllerMessage) GetHandshake() []byte {
 		return x.Handshake
 	}
 	return nil
+}
+
+func (x *ControllerMessage) GetRequestsReceipt() bool {
+	if x != nil {
+		return x.RequestsReceipt
+	}
+	return false
 }
 
 // ConfigQuery asks a PoP for the version and signature of its configuration.
@@ -951,7 +969,7 @@ var File_vasterline_control_v1_session_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/config.proto\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\x88\x03\n" +
+	"#vasterline/control/v1/session.proto\x12\x15vasterline.control.v1\x1a\"vasterline/control/v1/config.proto\x1a\"vasterline/control/v1/report.proto\x1a\"vasterline/control/v1/routes.proto\x1a#vasterline/v1/network_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xd1\x03\n" +
 	"\n" +
 	"PopMessage\x12I\n" +
 	"\fsubscription\x18\x01 \x01(\v2#.vasterline.control.v1.SubscriptionH\x00R\fsubscription\x127\n" +
@@ -960,7 +978,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\vheld_config\x18\x14 \x01(\v2#.vasterline.control.v1.SignedConfigH\x00R\n" +
 	"heldConfig\x124\n" +
 	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05hello\x12'\n" +
-	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationIdB\x06\n" +
+	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12G\n" +
+	"\fheld_version\x18\x16 \x01(\v2$.vasterline.control.v1.ConfigVersionR\vheldVersionB\x06\n" +
 	"\x04kind\"\x8a\x01\n" +
 	"\x05Hello\x123\n" +
 	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x12L\n" +
@@ -969,7 +988,7 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
 	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x12L\n" +
-	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xcc\x05\n" +
+	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xf7\x05\n" +
 	"\x11ControllerMessage\x12A\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2!.vasterline.control.v1.LeadershipR\n" +
@@ -985,7 +1004,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\btopology\x18\t \x01(\v2\x1b.vasterline.v1.ConfigUpdateR\btopology\x12E\n" +
 	"\fconfig_query\x18\x14 \x01(\v2\".vasterline.control.v1.ConfigQueryR\vconfigQuery\x12'\n" +
 	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12\x1c\n" +
-	"\thandshake\x18\x16 \x01(\fR\thandshake\"0\n" +
+	"\thandshake\x18\x16 \x01(\fR\thandshake\x12)\n" +
+	"\x10requests_receipt\x18\x17 \x01(\bR\x0frequestsReceipt\"0\n" +
 	"\vConfigQuery\x12!\n" +
 	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\"U\n" +
 	"\fTraceCommand\x12\x0e\n" +
@@ -1069,30 +1089,31 @@ var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	7,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
 	14, // 3: vasterline.control.v1.PopMessage.held_config:type_name -> vasterline.control.v1.SignedConfig
 	2,  // 4: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
-	15, // 5: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
-	10, // 6: vasterline.control.v1.Hello.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	9,  // 7: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	16, // 8: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
-	10, // 9: vasterline.control.v1.Subscription.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	8,  // 10: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
-	14, // 11: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
-	9,  // 12: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
-	10, // 13: vasterline.control.v1.ControllerMessage.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	16, // 14: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
-	11, // 15: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	6,  // 16: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
-	17, // 17: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
-	5,  // 18: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
-	18, // 19: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
-	19, // 20: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
-	0,  // 21: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	9,  // 22: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	11, // 23: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 5: vasterline.control.v1.PopMessage.held_version:type_name -> vasterline.control.v1.ConfigVersion
+	15, // 6: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
+	10, // 7: vasterline.control.v1.Hello.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
+	9,  // 8: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	16, // 9: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
+	10, // 10: vasterline.control.v1.Subscription.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
+	8,  // 11: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
+	14, // 12: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
+	9,  // 13: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
+	10, // 14: vasterline.control.v1.ControllerMessage.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
+	16, // 15: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
+	11, // 16: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	6,  // 17: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
+	17, // 18: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
+	5,  // 19: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
+	18, // 20: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
+	19, // 21: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
+	0,  // 22: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
+	9,  // 23: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	11, // 24: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_session_proto_init() }

@@ -1,0 +1,188 @@
+package planner
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/solver"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+const (
+	// reservationTime lets sites move and their old demands expire. It ends before the network counts as stable.
+	reservationTime = idleTimeout + 2200*time.Millisecond
+	// reservationLead is how long before its revision an epoch with reservations is sent.
+	reservationLead = 100 * time.Millisecond
+	// maxHandoverDelay bounds the delay of that revision, and so of any later one.
+	maxHandoverDelay = 500 * time.Millisecond
+	// For fallbackTime after a handover, a new ingress sends to the sites' old PoP until a probe confirms the new one.
+	fallbackTime = wire.MoveOverlap
+)
+
+// reservationSet holds the reservations for the handovers of one update.
+type reservationSet struct {
+	handovers []solver.Handover
+	expiresAt time.Time
+	// markPublished may be called repeatedly.
+	markPublished context.CancelFunc
+	// The first solve sets these. frozenDemands holds the demands of each ingress from before the handovers.
+	reservations  []solver.Reservation
+	frozenDemands map[wire.PoPID][]solver.Demand
+}
+
+// PrepareConfig makes a drain or a site move make-before-break: it returns once the pairs of PoPs that take
+// over have limits for the bulk traffic. Call it before ApplyConfig, and before any PoP gets update.
+func (p *Planner) PrepareConfig(ctx context.Context, update *vasterlinev1.ConfigUpdate) {
+	published, markPublished := context.WithTimeout(ctx, maxHandoverDelay-reservationLead)
+	defer markPublished()
+	handovers := p.recordHandovers(update)
+	if len(handovers) == 0 {
+		return
+	}
+	added := &reservationSet{handovers: handovers, expiresAt: time.Now().Add(reservationTime), markPublished: markPublished}
+	p.changeInput(func() { p.reservationSets = append(p.reservationSets, added) })
+	<-published.Done()
+	_ = ctxtime.Sleep(ctx, reservationLead)
+}
+
+// recordHandovers returns those that need reservations for update. A recent reservation still serves, so that a
+// series of site moves waits only once.
+func (p *Planner) recordHandovers(update *vasterlinev1.ConfigUpdate) (handovers []solver.Handover) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	next, now := p.config.apply(update), time.Now()
+	before, after := p.config.indexPoPs(), next.indexPoPs()
+	addSite := func(oldPoPs, newPoPs []string) {
+		handover := solver.Handover{From: before.findPreferred(oldPoPs), To: after.findPreferred(newPoPs)}
+		if handover.From != 0 && handover.From != handover.To && now.Sub(p.handoverTimes[handover]) > reservationTime/2 {
+			handovers, p.handoverTimes[handover] = append(handovers, handover), now
+		}
+	}
+	for _, object := range update.Put {
+		addSite(p.sitePoPs[object.GetSite().GetId()], object.GetSite().GetPops())
+	}
+	if next.DrainVersion != p.config.DrainVersion {
+		for _, pops := range p.sitePoPs {
+			addSite(pops, pops)
+		}
+	}
+	if len(handovers) == 0 {
+		return nil
+	}
+	maps.DeleteFunc(p.handoverTimes, func(_ solver.Handover, startedAt time.Time) bool { return now.Sub(startedAt) > fallbackTime })
+	for recent, startedAt := range p.handoverTimes {
+		if startedAt.Before(now) {
+			handovers = append(handovers, solver.Handover{From: recent.To, To: recent.From})
+		}
+	}
+	return handovers
+}
+
+// recordSites needs p.mutex.
+func (p *Planner) recordSites(update *vasterlinev1.ConfigUpdate) {
+	if update.Full {
+		clear(p.sitePoPs)
+	}
+	for _, object := range update.Deleted {
+		delete(p.sitePoPs, object.GetSite().GetId())
+	}
+	for _, object := range update.Put {
+		if site := object.GetSite(); site != nil {
+			p.sitePoPs[site.Id] = site.Pops
+		}
+	}
+}
+
+type popsByName map[string]*vasterlinev1.Pop
+
+func (c *Config) indexPoPs() popsByName {
+	index := make(popsByName, len(c.PoPs))
+	for _, pop := range c.PoPs {
+		index[pop.Name] = pop
+	}
+	return index
+}
+
+// findPreferred returns the PoP that a site uses while all of names work, or 0.
+func (index popsByName) findPreferred(names []string) wire.PoPID {
+	if len(names) == 0 {
+		return 0
+	}
+	firstUndrained := slices.IndexFunc(names, func(name string) bool { return !index[name].GetDrained() })
+	return wire.PoPID(index[names[max(firstUndrained, 0)]].GetId())
+}
+
+// readReservations reports whether one has been added or has expired. It needs l.mutex.
+func (l *leader) readReservations() (hasChanged bool) {
+	l.reservationSets = slices.DeleteFunc(l.reservationSets, func(set *reservationSet) bool { return time.Now().After(set.expiresAt) })
+	if slices.Equal(l.reservationSets, l.activeSets) {
+		return false
+	}
+	l.activeSets = slices.Clone(l.reservationSets)
+	for _, set := range l.activeSets {
+		if set.frozenDemands == nil {
+			set.frozenDemands = map[wire.PoPID][]solver.Demand{}
+			for id, state := range l.ingresses {
+				set.frozenDemands[id] = state.demands.listDemands(state.report.ReceivedAt)
+			}
+		}
+	}
+	return true
+}
+
+func (l *leader) solveWithReservations(input solver.Input) *solver.Plan {
+	var newSets []*reservationSet
+	for _, set := range l.activeSets {
+		if slices.Contains(l.publishedSets, set) {
+			input.Reservations = append(input.Reservations, set.reservations...)
+		} else {
+			newSets, input.Handovers = append(newSets, set), append(input.Handovers, set.handovers)
+		}
+	}
+	plan := solver.Solve(input)
+	for index, set := range newSets {
+		set.reservations = plan.Reservations[index]
+	}
+	return plan
+}
+
+// findHandover returns the newest set that may move bulk to or from a pair, or nil.
+func (l *leader) findHandover(ingress wire.PoPID, key demandKey) *reservationSet {
+	isEnd := func(pop wire.PoPID) bool { return pop == ingress || pop == key.egress }
+	for _, set := range slices.Backward(l.activeSets) {
+		if l.isBulk(key.class) && slices.ContainsFunc(set.handovers, func(h solver.Handover) bool { return isEnd(h.From) || isEnd(h.To) }) {
+			return set
+		}
+	}
+	return nil
+}
+
+// listDemands keeps the demands from before a handover, except where they reach their limits. The old and the
+// new pair report a moving flow at the same time, and planning for both would take capacity from other pairs.
+func (l *leader) listDemands(ingress wire.PoPID) []solver.Demand {
+	estimates := l.ingresses[ingress].demands
+	demands := estimates.listDemands(time.Time{})
+	if len(l.activeSets) == 0 {
+		return demands
+	}
+	findSource := func(demand solver.Demand) *reservationSet {
+		key := demandKey{demand.Egress, demand.Class}
+		if estimate := estimates[key]; estimate != nil && time.Since(estimate.limitedAt) < reservationTime {
+			return nil
+		}
+		return l.findHandover(ingress, key)
+	}
+	demands = slices.DeleteFunc(demands, func(demand solver.Demand) bool { return findSource(demand) != nil })
+	for _, set := range l.activeSets {
+		for _, demand := range set.frozenDemands[ingress] {
+			if findSource(demand) == set {
+				demands = append(demands, demand)
+			}
+		}
+	}
+	return demands
+}
