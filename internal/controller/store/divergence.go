@@ -51,7 +51,7 @@ func (s *Store) replayCluster(index uint64) clusterState {
 // the two logs consistent, and a new summary would cost a hello.
 func (s *Store) updateSummary(p *peer) {
 	status := s.node.BasicStatus()
-	committed := s.replayCluster(status.GetCommit()).History
+	committed := s.replayCluster(s.storedCommitIndex).History
 	summary := &logSummary{Last: committed.Last, LastWrite: committed.LastWrite}
 	if p.isDiverged && p.checkedTerm == status.GetTerm() && status.RaftState == raft.StateLeader {
 		summary.Notice = &divergenceNotice{Term: status.GetTerm(), Cluster: s.cluster}

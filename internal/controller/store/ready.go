@@ -70,7 +70,7 @@ func (s *Store) startDiskBatch() {
 
 func (s *Store) finishDiskBatch(batch diskBatch, responses []*raftpb.Message) {
 	s.diskDeadline = time.Time{}
-	s.setPosition(s.disk.position)
+	s.updatePosition()
 	for _, message := range batch.messages {
 		if !raft.IsEmptySnap(message.Snapshot) {
 			s.scheduleRestore(message.Snapshot)
@@ -81,9 +81,10 @@ func (s *Store) finishDiskBatch(batch diskBatch, responses []*raftpb.Message) {
 	}
 }
 
-func (s *Store) setPosition(durable position) {
-	s.position = durable
-	s.marker.Floor.raiseTo(durable)
+// updatePosition requires an idle disk.
+func (s *Store) updatePosition() {
+	s.position, s.storedCommitIndex = s.disk.position, s.disk.hardState.GetCommit()
+	s.marker.Floor.raiseTo(s.position)
 }
 
 func (s *Store) isDiskStalled() bool {

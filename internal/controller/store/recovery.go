@@ -42,7 +42,7 @@ func (s *Store) checkMarker() error {
 	if s.isMarkerCopied() {
 		s.options.Logger.Warn("the rollback marker is a copy: this replica votes only after it has heard from the other voters")
 	}
-	if s.setPosition(s.disk.position); !s.isRecovering() {
+	if s.updatePosition(); !s.isRecovering() {
 		return nil
 	}
 	s.options.Logger.Warn("replica is new, or its log or marker was lost: waiting to catch up from an intact majority",

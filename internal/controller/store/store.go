@@ -43,6 +43,9 @@ type Store struct {
 
 	marker   marker
 	position position // the durable position
+	// storedCommitIndex is the commit index that was stored with the entries. Raft's own can be ahead of the
+	// disk, and then covers stored entries that are about to be replaced.
+	storedCommitIndex uint64
 	// hasState is false until the replica has loaded or been sent a snapshot.
 	hasState bool
 	// isVerified is set once a majority has reported its record of this replica since Open, at
