@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -19,7 +20,7 @@ import (
 const wireGuardFileFormat = `# Site %s at PoP %s, provider %s
 [Interface]
 PostUp = wg set %%i private-key /etc/wireguard/%%i.key
-MTU = %d
+%sMTU = %d
 
 [Peer]
 PublicKey = %s
@@ -100,8 +101,8 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 	if len(publicKey) == 0 {
 		return "", fmt.Errorf("pop %q has no WireGuard key; join it again with \"pop join\"", pop.Name)
 	}
-	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, wireguard.MTU, base64.StdEncoding.EncodeToString(publicKey),
-		member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
+	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, formatUnreachableRoutes(site, routes), wireguard.MTU,
+		base64.StdEncoding.EncodeToString(publicKey), member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 
 // listTenantRoutes returns the prefixes of the other sites of site's tenant.
@@ -114,4 +115,21 @@ func (c *apiCall) listTenantRoutes(ctx context.Context, site *vasterlinev1.Site)
 		err = fmt.Errorf("no other site of tenant %q has a prefix, so the file would have no routes", site.Tenant)
 	}
 	return routes, err
+}
+
+// formatUnreachableRoutes returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
+// routes covers them. A packet for an unused address of the site would otherwise return to the PoP that delivered it.
+func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
+	var lines strings.Builder
+	for _, text := range slices.Concat(site.Prefixes, site.BackupPrefixes) {
+		own, _ := netip.ParsePrefix(text) // The controller has validated every prefix.
+		if slices.ContainsFunc(routes, func(route string) bool {
+			cover, _ := netip.ParsePrefix(route)
+			return cover.Bits() < own.Bits() && cover.Overlaps(own)
+		}) {
+			// The router's own route to the prefix has a lower metric.
+			fmt.Fprintf(&lines, "PostUp = ip route replace unreachable %[1]s metric 65535\nPostDown = ip route delete unreachable %[1]s metric 65535\n", own)
+		}
+	}
+	return lines.String()
 }

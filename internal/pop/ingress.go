@@ -123,6 +123,10 @@ func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPa
 	label := w.flow.Label(source.id)
 	switch decision, entry := w.classifyFlow(source.id, label); decision.Verdict {
 	case policy.Forward:
+		if entry.destination.ID == source.id { // The site would send the packet here again.
+			w.sendICMPError(source, data, ippacket.NoRoute())
+			return classifiedPacket{}, drop.NoRoute
+		}
 		if w.node.isTenantStale(decision.Destination) {
 			return classifiedPacket{}, drop.CatchingUp
 		}
