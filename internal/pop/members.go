@@ -42,10 +42,14 @@ type self struct {
 	// designatedReachable is the set of PoPs that the designated member last reached, if that is another one.
 	designatedReachable atomic.Pointer[wire.PoPSet]
 
+	// isRouterListDue makes the next update list the routers, however recent routersListedAt is.
+	isRouterListDue atomic.Bool
 	routersListedAt time.Duration
-	watchesSentAt   time.Duration
-	packetRate      rateMeter
-	announced       announcement
+	// listedSiblings is the set of members that were working and ready at routersListedAt.
+	listedSiblings wire.MemberSet
+	watchesSentAt  time.Duration
+	packetRate     rateMeter
+	announced      announcement
 	// pendingAnnouncementCount is how often announced has yet to be sent.
 	pendingAnnouncementCount int
 }

@@ -1,6 +1,7 @@
 package pop
 
 import (
+	"encoding/binary"
 	"slices"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
@@ -74,6 +75,12 @@ type routerSite struct {
 
 func (s routerSite) HandlePacket(packet []byte) {
 	s.worker.submitTask(func() { s.worker.node.mesh.Drops.Add(s.worker.handleRouterPacket(s.attached, packet), 1) })
+}
+
+// HandleConnectedRouter lists the router ahead of its first packet, whose reply may reach any member.
+func (s routerSite) HandleConnectedRouter() {
+	s.worker.submitRouterList(binary.BigEndian.AppendUint32(nil, uint32(s.attached.id)))
+	s.worker.node.self.isRouterListDue.Store(true) // That datagram may be lost.
 }
 
 func (s routerSite) HandleIdleRouter() {

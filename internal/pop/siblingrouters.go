@@ -70,10 +70,16 @@ func (s *attachedSite) findOwnTunnel() (tunnel *wireguard.Tunnel) {
 
 // announceRouters also removes the routers that no member lists any more. The caller holds configMutex.
 func (n *Node) announceRouters(now time.Duration) {
-	if now-n.self.routersListedAt < routerListInterval {
+	var ready wire.MemberSet
+	for index := range n.siblings.members.GetView().Working.All {
+		if n.siblings.members.GetStatus(index).IsReady {
+			ready.Add(index)
+		}
+	}
+	if !n.self.isRouterListDue.Swap(false) && ready == n.self.listedSiblings && now-n.self.routersListedAt < routerListInterval {
 		return
 	}
-	n.self.routersListedAt = now
+	n.self.routersListedAt, n.self.listedSiblings = now, ready
 	var list []byte
 	for site := range n.sites.all {
 		if remote, ok := site.tunnel.(*siblingTunnel); ok && now-time.Duration(remote.listedAt.Load()) > routerListLifetime {
@@ -82,26 +88,29 @@ func (n *Node) announceRouters(now time.Duration) {
 			list = binary.BigEndian.AppendUint32(list, uint32(site.id))
 		}
 	}
-	w := n.workers[0]
+	n.workers[0].submitRouterList(list)
+}
+
+func (w *worker) submitRouterList(list []byte) {
 	for part := range slices.Chunk(list, routerListSize) {
-		for sibling := range n.siblings.allLinks {
+		for sibling := range w.node.siblings.allLinks {
 			w.submitTask(func() { w.sendDirectMessage(sibling.peer, wire.RouterList{}, part) })
 		}
 	}
 }
 
 // attachSiblingRouter replaces only a way to the site that has stopped working.
-func (w *worker) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
-	site, attached := w.node.snapshot.Load().policy.Site(id), w.node.sites.find(id)
+func (n *Node) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
+	site, attached := n.snapshot.Load().policy.Site(id), n.sites.find(id)
 	if site == nil || site.PublicKeys[0] == [32]byte{} {
 		return
 	}
 	if attached.getState() <= health.Suspect {
-		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKeys[0], owner: owner, worker: w.node.selectSiteWorker(id)}}
-		w.node.attachSite(attached, site)
+		attached = &attachedSite{id: id, tunnel: &siblingTunnel{site: id, publicKey: site.PublicKeys[0], owner: owner, worker: n.selectSiteWorker(id)}}
+		n.attachSite(attached, site)
 	}
 	if tunnel, ok := attached.tunnel.(*siblingTunnel); ok && tunnel.owner == owner {
-		tunnel.listedAt.Store(int64(w.Now()))
+		tunnel.listedAt.Store(int64(n.mesh.Now()))
 	}
 }
 
@@ -109,12 +118,19 @@ func (w *worker) handleRouterList(sender *memberLink, list []byte) drop.Reason {
 	if len(list)%4 != 0 {
 		return drop.Malformed
 	}
-	// A worker must not wait for a large configuration update. The list is repeated.
-	if w.node.configMutex.TryLock() {
+	attachAndUnlock := func(ids []byte) {
 		defer w.node.configMutex.Unlock()
-		for id := range slices.Chunk(list, 4) {
-			w.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
+		for id := range slices.Chunk(ids, 4) {
+			w.node.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
 		}
+	}
+	if w.node.configMutex.TryLock() {
+		attachAndUnlock(list)
+	} else { // A worker must not wait for a large configuration update.
+		go func(ids []byte) {
+			w.node.configMutex.Lock()
+			attachAndUnlock(ids)
+		}(slices.Clone(list))
 	}
 	return drop.None
 }

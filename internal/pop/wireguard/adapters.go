@@ -11,7 +11,6 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
 
-	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
 )
 
@@ -34,7 +33,7 @@ func (d packetDevice) Read(buffers [][]byte, sizes []int, offset int) (int, erro
 }
 
 func (d packetDevice) Write(buffers [][]byte, offset int) (int, error) {
-	d.tunnel.quality.Store(uint32(health.Healthy))
+	d.tunnel.markHealthy()
 	for _, buffer := range buffers {
 		d.tunnel.site.HandlePacket(bytes.Clone(buffer[offset:]))
 	}

@@ -36,6 +36,8 @@ const (
 type Site interface {
 	// HandlePacket takes ownership of an authentic IP packet from the router. It does not block.
 	HandlePacket(packet []byte)
+	// HandleConnectedRouter reports that the tunnel has begun to work. It precedes HandlePacket, and does not block.
+	HandleConnectedRouter()
 	// HandleIdleRouter reports that the tunnel should be closed.
 	HandleIdleRouter()
 }
@@ -90,6 +92,14 @@ func (t *Tunnel) SendPacket(packet []byte) drop.Reason {
 // GetState grades the tunnel by the age of the router's last authentic datagram.
 func (t *Tunnel) GetState() health.State { return health.State(t.quality.Load()) }
 
+// markHealthy reports first, so that a concurrent caller cannot pass on a packet before the report.
+func (t *Tunnel) markHealthy() {
+	if t.GetState() == health.Down {
+		t.site.HandleConnectedRouter()
+	}
+	t.quality.Store(uint32(health.Healthy))
+}
+
 // GetLocalIndex returns the index of the port that the router uses.
 func (t *Tunnel) GetLocalIndex() int { return int(t.localIndex.Load()) }
 
@@ -115,7 +125,7 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 			switch silence := time.Since(lastReceiveTime); {
 			case match != nil && match[1] != receivedBytes:
 				lastReceiveTime, receivedBytes = time.Now(), match[1]
-				t.quality.Store(uint32(health.Healthy))
+				t.markHealthy()
 			case silence > idleTimeout:
 				t.site.HandleIdleRouter()
 			case silence > 3*maxSilence:

@@ -55,6 +55,7 @@ func (h *testHost) SendDatagram(data []byte, address mesh.Address) {
 }
 func (h *testHost) HandlePacket(packet []byte)   { h.received <- packet }
 func (*testHost) FindBackupPort(int) (int, bool) { return 0, false }
+func (*testHost) HandleConnectedRouter()         {}
 func (*testHost) HandleIdleRouter()              {}
 
 func TestTunnelInitiatesAndResponds(t *testing.T) {

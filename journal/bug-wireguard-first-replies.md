@@ -1,0 +1,11 @@
+# A WireGuard router lost its first replies at a PoP with members
+
+- **Found by:** intermittent failures of `TestWireGuardSiteBehindMembers` (3 of 30 runs), traced by an independent model tester of edges.
+- **Symptom:** after `wg-quick up`, half of the routers at a PoP with two members got no reply for up to a second.
+- **Cause:** senders choose a member by the site's hash, and the member with the tunnel listed it to the others once a second. A
+  member also discarded a list that arrived while its configuration mutex was held, which is so in every status update.
+- **Fix:** a tunnel that begins to work is listed before its first packet is forwarded, and again at the next update. A member that
+  becomes ready gets the list at the next update. A list waits for the mutex on its own goroutine.
+- **Rejected:** listing the router at its handshake is earlier still, but a replayed initiation would then attract the site's traffic.
+- **Cost:** two datagrams on the LAN per sibling and connection.
+- **Tests:** `TestSiblingLearnsOfRouterWhenItConnects`, `TestRouterListOutlastsConfigurationUpdate`, `TestConnectionIsReportedOnceBeforeFirstPacket`.
