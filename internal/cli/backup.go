@@ -3,15 +3,19 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"vasterline.dev/vasterline/internal/controller"
+	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/daemon"
 	"vasterline.dev/vasterline/internal/nodeconfig"
+	"vasterline.dev/vasterline/internal/statefile"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -27,9 +31,13 @@ func newBackupCommand() *cobra.Command {
 		return call.saveBackup(call.arguments[0], content)
 	})
 	configPath := command.Flags().String("offline", "", "read the disk of the stopped replica with this configuration `file`; needs no majority")
+	isSalvage := command.Flags().Bool("salvage", false, "with --offline, save what a damaged, rolled-back or fenced replica still holds to a new file")
 	runOnline := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *configPath == "" {
+			if *isSalvage {
+				return errors.New("--salvage requires --offline")
+			}
 			return runOnline(command, arguments)
 		}
 		var settings nodeconfig.Controller
@@ -37,8 +45,16 @@ func newBackupCommand() *cobra.Command {
 		if err := cmp.Or(err, nodeconfig.Read(*configPath, &settings)); err != nil {
 			return err
 		}
+		if _, err := os.Lstat(arguments[0]); err == nil && *isSalvage {
+			return fmt.Errorf("%s exists, and --salvage replaces no file", arguments[0])
+		}
 		content, err := controller.EncodeOfflineBackup(&settings)
-		if err != nil {
+		switch isIncomplete := errors.Is(err, store.ErrIncompleteBackup); {
+		case isIncomplete && *isSalvage:
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %v\n", err)
+		case isIncomplete:
+			return fmt.Errorf("no backup was written: %w; use another replica, or add --salvage to save what this one holds", err)
+		case err != nil:
 			return err
 		}
 		return output.saveBackup(arguments[0], content)
@@ -51,6 +67,9 @@ func (p printer) saveBackup(path string, content []byte) error {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
 	if err := renameio.WriteFile(path, content, 0o600, renameio.WithStaticPermissions(0o600)); err != nil {
+		return err
+	}
+	if err := statefile.Sync(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return p.printResult(map[string]any{"file": path, "bytes": len(content)},

@@ -2,7 +2,9 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -90,16 +92,22 @@ func Restore(settings *nodeconfig.Controller, backup *backupfile.Backup, isForce
 	return profile, generation, err
 }
 
-// EncodeOfflineBackup returns a backup of a stopped replica, for a cluster that has no majority.
+// EncodeOfflineBackup returns a backup of a stopped replica, for a cluster that has no majority. With
+// store.ErrIncompleteBackup, it also returns the backup of what the replica still holds.
 func EncodeOfflineBackup(settings *nodeconfig.Controller) ([]byte, error) {
 	credentials, err := loadCredentials(settings)
 	if err != nil {
 		return nil, err
 	}
 	members := []store.Member{newMember(settings, credentials.Identity().NodeID)}
-	return backupfile.Encode(credentials.Authority(), members, func(writer io.Writer) error {
-		return store.WriteOfflineBackup(getDirectories(settings), config.NewMachine(), writer)
+	var stateErr error
+	content, err := backupfile.Encode(credentials.Authority(), members, func(writer io.Writer) error {
+		if stateErr = store.WriteOfflineBackup(getDirectories(settings), config.NewMachine(), writer); errors.Is(stateErr, store.ErrIncompleteBackup) {
+			return nil
+		}
+		return stateErr
 	})
+	return content, cmp.Or(err, stateErr)
 }
 
 func loadCredentials(settings *nodeconfig.Controller) (*pki.Credentials, error) {

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -118,12 +117,7 @@ func (s *server) RemoveReplica(ctx context.Context, request *connect.Request[vas
 }
 
 func (s *server) Backup(ctx context.Context, _ *connect.Request[vasterlinev1.BackupRequest], stream *connect.ServerStream[vasterlinev1.BackupResponse]) error {
-	_, _, err := s.readState(ctx, adminRoles)
-	if errors.Is(err, store.ErrFenced) {
-		// Only a restore ends the fence, and it needs a backup.
-		_, _, err = s.authorizeLocally(ctx, adminRoles)
-	}
-	if err != nil {
+	if _, _, err := s.readState(ctx, adminRoles); err != nil {
 		return convertError(err)
 	}
 	content, err := backupfile.Encode(s.Authority, s.Store.Members(), func(writer io.Writer) error { return s.Store.WriteBackup(ctx, writer) })

@@ -10,6 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// ErrIncompleteBackup is returned by WriteOfflineBackup for a damaged, rolled-back or fenced replica.
+var ErrIncompleteBackup = errors.New("this replica may lack acknowledged writes")
+
 // Bootstrap creates a new cluster in a replica's directories. With several members, each of them
 // must be bootstrapped with an identical seed. It refuses a replica that has ever held data,
 // even if its data directory has been emptied since.
@@ -83,26 +86,27 @@ func (d *disk) replayLog() (clusterState, []byte, []effect, error) {
 }
 
 // WriteBackup writes a backup that includes every write acknowledged before the call.
-// It also works on a fenced cluster.
 func (s *Store) WriteBackup(ctx context.Context, writer io.Writer) error {
-	view, err := s.readCluster(ctx)
-	if err != nil {
+	if err := s.Barrier(ctx); err != nil {
 		return err
 	}
+	var cluster clusterState
 	capture := newRequest(ctx)
 	encodeState, err := s.runRequest(&capture, ErrRefused, func() {
+		cluster = s.cluster
 		s.machineTasks = append(s.machineTasks, func() { capture.done <- outcome{result: s.options.Machine.Snapshot()} })
 	})
 	if err != nil {
 		return err
 	}
-	return encodeBackup(writer, view.cluster, encodeState.(func() ([]byte, error)))
+	return encodeBackup(writer, cluster, encodeState.(func() ([]byte, error)))
 }
 
 // WriteOfflineBackup writes a backup from the log of a stopped replica, by replaying it into machine.
-// It recovers the state of a cluster that has permanently lost its majority.
+// It recovers the state of a cluster that has permanently lost its majority. If the replica's files show
+// that the state may lack acknowledged writes, it writes the backup and returns ErrIncompleteBackup.
 func WriteOfflineBackup(directories Directories, machine StateMachine, writer io.Writer) error {
-	d, _, err := openDisk(directories)
+	d, stored, err := openDisk(directories)
 	if err != nil {
 		return err
 	}
@@ -122,7 +126,31 @@ func WriteOfflineBackup(directories Directories, machine StateMachine, writer io
 			return err
 		}
 	}
-	return encodeBackup(writer, cluster, machine.Snapshot())
+	if err := encodeBackup(writer, cluster, machine.Snapshot()); err != nil {
+		return err
+	}
+	if reason := d.describeDataLoss(stored, cluster); reason != "" {
+		return fmt.Errorf("%w: %s", ErrIncompleteBackup, reason)
+	}
+	return nil
+}
+
+// describeDataLoss returns the evidence that the loaded log lacks acknowledged writes, or "" if there is none.
+func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
+	isBehind := d.position.compareLog(stored.Floor) < 0
+	switch {
+	case cluster.Generation < stored.Generation:
+		return fmt.Sprintf("%s has generation %d, expected %d", d.getLogPath(), cluster.Generation, stored.Generation)
+	case isBehind && d.hasInvalidTail:
+		return fmt.Sprintf("%s is corrupt after index %d, expected entries up to index %d", d.getLogPath(), d.position.LogIndex, stored.Floor.LogIndex)
+	case isBehind:
+		return fmt.Sprintf("%s is rolled back to index %d, expected entries up to index %d", d.getLogPath(), d.position.LogIndex, stored.Floor.LogIndex)
+	case !stored.IsComplete:
+		return d.markerFile.Name() + " was lost or rolled back"
+	case cluster.Fence != nil:
+		return "the cluster is fenced"
+	}
+	return ""
 }
 
 // encodeBackup writes one record: the generation, then the machine's state.

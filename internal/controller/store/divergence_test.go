@@ -140,7 +140,9 @@ func TestConflictingWritesStopServiceAndAreAllKept(t *testing.T) {
 		c.killReplicas(c.ids...)
 		for id, expected := range map[uint64][]string{c.holder: c.expected, leader: {"common", "x", "y", "z"}} {
 			machine := &listMachine{}
-			require.NoError(t, WriteOfflineBackup(c.getDirectories(id), machine, new(bytes.Buffer)))
+			if err := WriteOfflineBackup(c.getDirectories(id), machine, new(bytes.Buffer)); err != nil {
+				require.ErrorIs(t, err, ErrIncompleteBackup) // The side that leads has stored the fence.
+			}
 			require.Equal(t, expected, machine.getValues())
 		}
 	})

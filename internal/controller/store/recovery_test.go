@@ -178,8 +178,9 @@ func TestHighWaterMarkFencesARolledBackCluster(t *testing.T) {
 		require.Equal(t, StateFenced, c.getReplica(1).Status().State)
 
 		var backup bytes.Buffer
-		require.NoError(t, c.getReplica(1).WriteBackup(t.Context(), &backup))
+		require.ErrorIs(t, c.getReplica(1).WriteBackup(t.Context(), &backup), ErrFenced)
 		c.killReplicas(c.ids...)
+		require.ErrorIs(t, WriteOfflineBackup(c.getDirectories(1), &listMachine{}, &backup), ErrIncompleteBackup)
 		c.restoreReplica(2, backup.Bytes())
 		c.requireValues([]uint64{2}, "a")
 		require.NoError(t, c.getReplica(2).CheckHighWaterMark(t.Context(), highWaterMark))
