@@ -63,6 +63,10 @@ func TestWriteSurvivesRollbackOfAReplicaWithItsMarker(t *testing.T) {
 	for name, content := range snapshot { // Like a volume snapshot, this keeps the inodes.
 		require.NoError(t, os.WriteFile(filepath.Join(c.directory, name), []byte(content), 0o600))
 	}
+	sequencePrefix := filepath.Join(c.directory, damaged, "credentials/raft.sequence.")
+	sequencePaths, err := filepath.Glob(sequencePrefix + "*")
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(sequencePaths[0], sequencePrefix+"0")) // A volume snapshot reverts names too.
 
 	c.startNode(c.backbone, "controller", damaged)
 	c.startNode(c.backbone, "controller", lagging)

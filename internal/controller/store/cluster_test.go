@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -213,7 +214,7 @@ func (c *testCluster) eraseDirectories(directories ...string) {
 }
 
 // copyFiles reads the log or marker files of a replica, which may be running.
-// The returned function overwrites the files in place with that content.
+// The returned function overwrites the files in place with that content, like the revert of a volume snapshot.
 func (c *testCluster) copyFiles(paths ...string) (rollBack func()) {
 	contents := map[string][]byte{}
 	for _, path := range paths {
@@ -224,6 +225,10 @@ func (c *testCluster) copyFiles(paths ...string) (rollBack func()) {
 	return func() {
 		for path, content := range contents {
 			require.NoError(c.t, os.WriteFile(path, content, 0o600))
+			if filepath.Base(path) == markerFileName {
+				file, err := openSequenceFile(filepath.Dir(path))
+				require.NoError(c.t, errors.Join(err, file.setSequence(0)))
+			}
 		}
 	}
 }

@@ -36,10 +36,15 @@ type hello struct {
 	Membership membership             `json:"membership"`
 	Software   *vasterlinev1.Software `json:"software,omitempty"`
 	Summary    *logSummary            `json:"summary,omitempty"`
+	// IsUnconfirmedCopy qualifies frameHeader.IsRecovering.
+	IsUnconfirmedCopy bool `json:"is_unconfirmed_copy,omitempty"`
 }
 
 func (s *Store) storeHello(members membership) {
-	s.hello.Store(&hello{BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software})
+	s.hello.Store(&hello{
+		BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software,
+		IsUnconfirmedCopy: s.isUnconfirmedCopy(),
+	})
 }
 
 // frameHeader accompanies every Raft message, so a recipient learns of its rollback before it acts on one.

@@ -46,6 +46,7 @@ type disk struct {
 	markerFile     *os.File
 	markerSequence uint64
 	markerFileID   string
+	sequenceFile   sequenceFile
 	syncFile       func(*os.File) error
 }
 
@@ -98,10 +99,14 @@ func openDisk(directories Directories) (_ *disk, _ marker, err error) {
 	if err == nil {
 		d.markerFileID, err = getFileID(d.markerFile)
 	}
+	if err == nil {
+		d.sequenceFile, err = openSequenceFile(directories.Credentials)
+	}
 	if err != nil {
 		return nil, marker{}, fmt.Errorf("read %s: %w", markerPath, err)
 	}
 	d.markerSequence = stored.Sequence
+	d.sequenceFile.checkMarker(&stored)
 	if err := d.loadLog(); err != nil {
 		return nil, marker{}, fmt.Errorf("read %s: %w", d.getLogPath(), err)
 	}
@@ -208,9 +213,7 @@ func (d *disk) storeBatch(batch diskBatch) error {
 	if !batch.marker.Floor.raiseTo(d.position) && !batch.isMarkerDirty {
 		return nil
 	}
-	d.markerSequence++
-	batch.marker.Sequence = d.markerSequence
-	if err := errors.Join(writeMarker(d.markerFile, batch.marker), d.syncFile(d.markerFile)); err != nil {
+	if err := d.storeMarker(batch.marker); err != nil {
 		return fmt.Errorf("store marker %s: %w", d.markerFile.Name(), err)
 	}
 	return nil

@@ -138,7 +138,7 @@ func (s *Store) computeState(status raft.BasicStatus) State {
 		return StateDiverged
 	case status.RaftState == raft.StateFollower && status.Lead != raft.None:
 		return StateFollower
-	case s.hasMajority((*peer).isIntact):
+	case s.hasMajority((*peer).mayBeIntact):
 		return StateElecting
 	default:
 		return StateNoMajority

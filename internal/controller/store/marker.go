@@ -51,6 +51,8 @@ type marker struct {
 	Peers map[uint64]position `json:"peers"`
 	// FileID identifies the file that this marker was written to. In another file it is a copy, which may be old.
 	FileID string `json:"file_id,omitempty"`
+	// SequenceFileID identifies the sequenceFile beside that file.
+	SequenceFileID string `json:"sequence_file_id,omitempty"`
 }
 
 func newMarker(generation uint8) marker {
@@ -93,6 +95,16 @@ func getFileID(file *os.File) (string, error) {
 	var status unix.Statx_t
 	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status)
 	return fmt.Sprintf("%d-%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), os.NewSyscallError("statx", err)
+}
+
+// storeMarker makes m durable as the next marker.
+func (d *disk) storeMarker(m marker) error {
+	d.markerSequence++
+	m.Sequence, m.SequenceFileID, m.FileID = d.markerSequence, d.sequenceFile.id, cmp.Or(m.FileID, d.markerFileID)
+	if err := errors.Join(writeMarker(d.markerFile, m), d.syncFile(d.markerFile)); err != nil {
+		return err
+	}
+	return d.sequenceFile.setSequence(m.Sequence)
 }
 
 // writeMarker writes the slot of m.Sequence, without syncing it.

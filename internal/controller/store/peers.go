@@ -28,6 +28,8 @@ type peer struct {
 	// bootTime is when bootID changed, and copyTime when frames last alternated between two processes.
 	bootTime, copyTime time.Time
 
+	isUnconfirmedCopy bool
+
 	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
 	lastContact time.Time
@@ -64,6 +66,10 @@ func (s *Store) hasMajority(predicate func(*peer) bool) bool {
 		count++
 	}
 	return count > members.countVoters()/2
+}
+
+func (s *Store) hasAllVoters(predicate func(*peer) bool) bool {
+	return s.countVotingPeers(func(p *peer) bool { return !predicate(p) }) == 0
 }
 
 // updatePeers adopts a membership if it is the newest, and connects to its members. It also stays
@@ -167,7 +173,7 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 		s.node.ReportUnreachable(id)
 		p.bootTime = time.Now()
 	}
-	p.bootID, p.software = received.BootID, received.Software
+	p.bootID, p.software, p.isUnconfirmedCopy = received.BootID, received.Software, received.IsUnconfirmedCopy
 }
 
 func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {

@@ -14,14 +14,10 @@ import (
 // campaign or answer. Three high-water marks detect a rollback, each covering the loss of the one before it:
 // the marker (checkMarker), the peers' records (checkPeerRecord) and the PoPs (CheckHighWaterMark).
 
-func (s *Store) isRecovering() bool {
+func (s *Store) isRecovering() bool { return s.hasLostData() || s.isMarkerCopied() }
+
+func (s *Store) hasLostData() bool {
 	return !s.marker.IsComplete || s.position.compareLog(s.marker.Floor) < 0
-}
-
-func (s *Store) canVote() bool { return s.isVerified && !s.isRecovering() }
-
-func (s *Store) isMarkerCopied() bool {
-	return s.marker.FileID != "" && s.marker.FileID != s.disk.markerFileID
 }
 
 // checkMarker compares the loaded log with the marker.
@@ -42,7 +38,7 @@ func (s *Store) checkMarker() error {
 	if s.isMarkerCopied() {
 		s.options.Logger.Warn("the rollback marker is a copy: this replica votes only after it has heard from the other voters")
 	}
-	if s.updatePosition(); !s.isRecovering() {
+	if s.updatePosition(); !s.hasLostData() {
 		return nil
 	}
 	s.options.Logger.Warn("replica is new, or its log or marker was lost: waiting to catch up from an intact majority",
@@ -51,19 +47,6 @@ func (s *Store) checkMarker() error {
 		return s.disk.preserveLog(corruptLogFileName)
 	}
 	return nil
-}
-
-// verifyStart lets the replica vote once those who could prove a rollback of its marker have reported.
-func (s *Store) verifyStart() {
-	if !s.isVerified && s.hasMajority((*peer).wasContacted) {
-		// A write that only absent voters and this replica acknowledged would be missing from an old copy.
-		absentCount := s.countVotingPeers(func(p *peer) bool { return !p.wasContacted() })
-		mayLackWrites := s.isMarkerCopied() && absentCount+1 > s.getMembership().countVoters()/2
-		s.isVerified = absentCount == 0 || !mayLackWrites && s.hasAskedPoPs()
-	}
-	if s.isVerified && s.marker.FileID != s.disk.markerFileID {
-		s.marker.FileID, s.nextBatch.isMarkerDirty = s.disk.markerFileID, true
-	}
 }
 
 // checkPeerRecord exchanges high-water marks with the sender of a frame.
@@ -87,16 +70,26 @@ func (s *Store) checkPeerRecord(sender *peer, header frameHeader) {
 // rebuildMarker bounds what this replica may have promised before it lost its marker. Peers' records lag,
 // so it takes the positions of enough other voters that every majority includes one of them.
 func (s *Store) rebuildMarker() {
-	voterCount := s.getMembership().countVoters()
-	if s.countVotingPeers((*peer).isIntact) < (voterCount+1)/2 {
-		return
+	if s.hasIntactPeerInEveryMajority() {
+		s.marker.Floor.raiseTo(s.adoptHighestTerm())
+		s.marker.IsComplete = true
 	}
+}
+
+func (s *Store) hasIntactPeerInEveryMajority() bool {
+	return s.countVotingPeers((*peer).isIntact) >= (s.getMembership().countVoters()+1)/2
+}
+
+// adoptHighestTerm enters the highest term of any peer, and returns the highest position.
+func (s *Store) adoptHighestTerm() position {
+	highest := s.marker.Floor
 	for _, peer := range s.peers {
-		s.marker.Floor.raiseTo(peer.header.Position)
+		highest.raiseTo(peer.header.Position)
 	}
-	s.marker.Floor.Vote = s.options.ID // The vote in that term is unknown, so no other candidate gets one.
-	s.marker.IsComplete, s.nextBatch.isMarkerDirty = true, true
-	s.advanceTerm(s.marker.Floor.Term)
+	// The vote in that term is unknown, so no other candidate gets one.
+	s.marker.Floor.Term, s.marker.Floor.Vote, s.nextBatch.isMarkerDirty = highest.Term, s.options.ID, true
+	s.advanceTerm(highest.Term)
+	return highest
 }
 
 // checkGeneration reports whether a peer belongs to this replica's generation.
@@ -117,14 +110,17 @@ func (s *Store) checkGeneration(peerID uint64, generation uint8) bool {
 
 // admitMessage decides whether Raft receives a peer's message, and corrects what a rollback made false.
 func (s *Store) admitMessage(sender *peer, message *raftpb.Message) bool {
-	if !s.marker.IsComplete || s.isDiskStalled() || message.GetFrom() != sender.member.ID || message.GetTo() != s.options.ID {
+	isTermUnknown := !s.marker.IsComplete || s.isMarkerCopied() && !s.isVerified
+	if isTermUnknown || s.isDiskStalled() || message.GetFrom() != sender.member.ID || message.GetTo() != s.options.ID {
 		return false
 	}
 	switch floor := s.marker.Floor; message.GetType() {
 	case raftpb.MsgVote:
 		hasVotedForOther := message.GetTerm() == floor.Term && floor.Vote != 0 && floor.Vote != message.GetFrom()
-		return s.canVote() && !hasVotedForOther
-	case raftpb.MsgPreVote, raftpb.MsgVoteResp:
+		return s.canGrantVote(message) && !hasVotedForOther
+	case raftpb.MsgPreVote:
+		return s.canGrantVote(message)
+	case raftpb.MsgVoteResp:
 		return s.canVote()
 	case raftpb.MsgPreVoteResp:
 		return s.canVote() && !s.hasYielded

@@ -47,12 +47,8 @@ type Store struct {
 	// disk, and then covers stored entries that are about to be replaced.
 	storedCommitIndex uint64
 	// hasState is false until the replica has loaded or been sent a snapshot.
-	hasState bool
-	// isVerified is set once a majority has reported its record of this replica since Open, at
-	// majorityContactTime, and the PoPs have been asked.
-	isVerified          bool
-	majorityContactTime time.Time
-	lastAdoptionTime    time.Time
+	hasState         bool
+	lastAdoptionTime time.Time
 	// hasUnsavedRecords is set when marker.Peers changes, which is too frequent for a sync of its own.
 	hasUnsavedRecords bool
 
@@ -66,6 +62,7 @@ type Store struct {
 	uncompactedSize, snapshotSize int
 	compactionSize                int
 
+	verification
 	election
 	requests
 }
@@ -154,6 +151,7 @@ func (s *Store) Run(ctx context.Context) error {
 	s.workers.Go(s.acceptConnections)
 	defer context.AfterFunc(ctx, func() { s.postEvent(s.beginShutdown) })()
 
+	s.startTime = time.Now()
 	s.election = election{timerStart: time.Now(), lastLeaderTerm: s.marker.Floor.Term}
 	s.updatePeers(s.cluster.Membership)
 	s.runEventLoop(machineTasks)

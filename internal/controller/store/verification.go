@@ -1,0 +1,65 @@
+package store
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// unknownMemberTimeout is how long copies wait for members that joined after they were made. Such a member needs
+// up to 3 s to drop its connection to the previous process, dialTimeout for one failed dial, and three round trips.
+const unknownMemberTimeout = 7 * time.Second
+
+// verification decides when a replica votes after a start. Its marker may have been rolled back unnoticed, or be
+// a copy, which is either current (the files were moved) or old (they were restored).
+type verification struct {
+	// isVerified is set once those who could prove a rollback of the marker have reported.
+	isVerified                     bool
+	startTime, majorityContactTime time.Time
+	// copyFloor bounds what a replica with a copied marker has acknowledged. It is set with isVerified.
+	copyFloor position
+}
+
+func (s *Store) isMarkerCopied() bool {
+	return s.marker.FileID != "" && s.marker.FileID != s.disk.markerFileID
+}
+
+// isUnconfirmedCopy reports whether the replica is recovering only because its marker is a copy.
+func (s *Store) isUnconfirmedCopy() bool { return s.isMarkerCopied() && !s.hasLostData() }
+
+// mayBeIntact reports whether a reachable peer is not known to have lost data.
+func (p *peer) mayBeIntact() bool { return p.isIntact() || p.isReachable() && p.isUnconfirmedCopy }
+
+func (s *Store) canVote() bool { return s.isVerified && !s.isRecovering() }
+
+// canGrantVote also lets a copy vote for a log that has all that it may have acknowledged.
+// A cluster whose files were all moved could otherwise elect no leader.
+func (s *Store) canGrantVote(request *raftpb.Message) bool {
+	candidate := position{LogTerm: request.GetLogTerm(), LogIndex: request.GetIndex()}
+	return s.canVote() || s.isVerified && s.isUnconfirmedCopy() && candidate.compareLog(s.copyFloor) >= 0
+}
+
+func (s *Store) verifyStart() {
+	switch {
+	case s.isVerified || !s.hasMajority((*peer).wasContacted):
+	case !s.isMarkerCopied():
+		s.isVerified = s.hasAllVoters((*peer).wasContacted) || s.hasAskedPoPs()
+	case s.canVerifyCopy():
+		s.isVerified, s.copyFloor = true, s.adoptHighestTerm()
+	}
+	if s.isVerified && s.marker.FileID != s.disk.markerFileID && s.position.compareLog(s.copyFloor) >= 0 {
+		s.marker.FileID, s.nextBatch.isMarkerDirty = s.disk.markerFileID, true
+	}
+	if s.hello.Load().IsUnconfirmedCopy != s.isUnconfirmedCopy() {
+		s.storeHello(s.getMembership())
+	}
+}
+
+// canVerifyCopy reports whether the reachable voters have every acknowledged write that still exists.
+func (s *Store) canVerifyCopy() bool {
+	if s.hasIntactPeerInEveryMajority() {
+		return s.hasAllVoters((*peer).wasContacted) || s.hasAskedPoPs()
+	}
+	// Copies cannot vouch for each other, nor for their list of members.
+	return s.hasAllVoters((*peer).mayBeIntact) && s.hasAskedPoPs() && time.Since(s.startTime) >= unknownMemberTimeout
+}
