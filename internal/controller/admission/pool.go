@@ -86,7 +86,7 @@ func (p *Pool) OpenTicket(accountName string) (*Ticket, error) {
 	return ticket, nil
 }
 
-// GetUsage returns the resources that all accounts hold.
+// GetUsage returns the resources that all accounts hold, each counted up to its limit.
 func (p *Pool) GetUsage() Resources {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -175,7 +175,10 @@ func (t *Ticket) changeUsage(change Resources) {
 // addUsage requires the pool's mutex.
 func (t *Ticket) addUsage(change Resources) {
 	t.held.add(change)
+	// Concurrent responses can take an account far past its limit. The excess must not block other accounts.
+	limit, previousBytes := t.pool.AccountLimit.ResponseBytes, t.account.usage.ResponseBytes
 	t.account.usage.add(change)
+	change.ResponseBytes = min(t.account.usage.ResponseBytes, limit) - min(previousBytes, limit)
 	t.pool.usage.add(change)
 }
 
