@@ -59,7 +59,9 @@ func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
 func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		message := request.Any().(proto.Message).ProtoReflect()
-		if field := message.Descriptor().Fields().ByName("request_id"); field != nil && !message.Has(field) {
+		field := message.Descriptor().Fields().ByName("request_id")
+		isWrite := field != nil
+		if isWrite && !message.Has(field) {
 			message.Set(field, protoreflect.ValueOfString(rand.Text()))
 			// The caller may reuse the message for another write.
 			defer message.Clear(field)
@@ -69,7 +71,7 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 			ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
 			defer cancel()
 		}
-		timeout := firstAttemptTimeout
+		timeout, hasUnknownOutcome := firstAttemptTimeout, false
 		err = p.runAttempts(ctx, func() (done bool, err error) {
 			if p.disableRetries {
 				response, err = next(ctx, request)
@@ -81,10 +83,20 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 				timeout = min(2*timeout, time.Hour)
 			}
+			hasUnknownOutcome = hasUnknownOutcome || Classify(err) == Unknown
 			return !isRetryable(err), err
 		})
+		if isWrite && hasUnknownOutcome && rejectsOnlyAttempt(err) {
+			err = connect.NewError(connect.CodeUnknown, errors.New("an earlier attempt may have been applied, and its retry was rejected: "+err.Error()))
+		}
 		return response, err
 	}
+}
+
+// rejectsOnlyAttempt reports whether err is a rejection that says nothing about earlier attempts. The stored
+// result of a request, which holds for all of them, always has a Violation.
+func rejectsOnlyAttempt(err error) bool {
+	return Classify(err) == Invalid && (FindViolation(err) == nil || connect.CodeOf(err) == connect.CodeUnauthenticated)
 }
 
 // runAttempts runs attempt on one replica after another until it is done or ctx ends. An unknown
