@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -67,17 +66,17 @@ func (t *transaction) buildAuditEntry(command *statev1.Command) *vasterlinev1.Au
 	return entry
 }
 
-func (s *State) appendAuditEntry(entry *vasterlinev1.AuditEntry) {
-	s.audit.appendEntry(entry, len(entry.Changes), retainedAuditChanges)
-}
-
 // ListAuditEntries returns one page of entries, reduced to the changes that match request and
 // that reader may see.
 func (s *State) ListAuditEntries(reader *vasterlinev1.Token, request *vasterlinev1.ListAuditEntriesRequest) []*vasterlinev1.AuditEntry {
 	pageSize := int(min(cmp.Or(request.PageSize, defaultAuditPageSize), maxAuditPageSize))
 	kind, name := request.Object.GetKind(), request.Object.GetName()
 	var page []*vasterlinev1.AuditEntry
-	for _, entry := range slices.Backward(s.audit.entries) {
+	firstRevision := s.getFirstVisibleRevision(reader)
+	for entry := range s.iterateAuditBackward {
+		if entry.Revision < firstRevision {
+			break
+		}
 		if request.BeforeSequence != 0 && entry.Sequence >= request.BeforeSequence {
 			continue
 		}

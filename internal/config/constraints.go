@@ -10,7 +10,7 @@ import (
 )
 
 // checkConstraints validates a changed or deleted object against the rest of the state.
-func (s *State) checkConstraints(key objectKey) *Error {
+func (s *State) checkConstraints(key objectKey, actor *vasterlinev1.Token) *Error {
 	object := s.findByKey(key)
 	if object == nil {
 		if user, found := s.index.findOtherUser(string(key), key); found {
@@ -25,6 +25,9 @@ func (s *State) checkConstraints(key objectKey) *Error {
 	}
 	for _, claim := range listClaims(object) {
 		if user, found := s.index.findOtherUser(claim.resource, key); found {
+			if actor.Tenant != "" && s.findByKey(user).GetOwner() != actor.Tenant && s.getRulesVersion() >= thirdReleaseRules {
+				return newFieldError(claim.field, "%s is not available", claim.resource)
+			}
 			return newFieldError(claim.field, "%s already has %s", user, claim.resource)
 		}
 	}

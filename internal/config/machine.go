@@ -2,8 +2,6 @@ package config
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"sync"
 	"time"
 
@@ -24,13 +22,6 @@ type Machine struct {
 	// results indexes state.results. Failures are kept too: a delayed duplicate of a request that
 	// was reported as failed must not succeed.
 	results map[requestKey]*statev1.Result
-}
-
-type requestKey [16]byte
-
-func newRequestKey(command *statev1.Command) requestKey {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", command.Token.GetName(), command.Token.GetCreateUnixTimeNs(), command.RequestId))
-	return requestKey(hash[:])
 }
 
 // NewMachine returns a machine with an empty state, at revision 0.
@@ -90,15 +81,6 @@ func validateCommandSize(command *statev1.Command) *Error {
 	)
 }
 
-// FindResult returns the result of the applied command that had the same token and request ID as
-// command, or nil.
-func (m *Machine) FindResult(command *statev1.Command) *statev1.Result {
-	key := newRequestKey(command)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.results[key]
-}
-
 // Apply runs a log entry and returns its *statev1.Result. It panics on an entry that this build
 // does not fully understand, because skipping it would make the replica diverge from the others.
 func (m *Machine) Apply(entry []byte) any {
@@ -127,11 +109,7 @@ func (m *Machine) Apply(entry []byte) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if command.RequestId != "" {
-		if retained := t.next.results.entries; len(retained) == retainedResults {
-			delete(m.results, requestKey(retained[0].RequestKey))
-		}
-		t.next.results.appendEntry(t.result, 1, retainedResults)
-		m.results[key] = t.result
+		m.storeResult(t)
 	}
 	m.publishState(t.next)
 	return t.result

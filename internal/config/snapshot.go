@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -66,7 +67,7 @@ func (s *State) Marshal() ([]byte, error) {
 		LastNodeId:     s.lastNodeID,
 		Objects:        s.objects.Values(),
 		Tokens:         s.tokens.Values(),
-		AuditEntries:   s.audit.entries,
+		AuditEntries:   slices.Concat(s.olderAudit.entries, s.audit.entries),
 		Results:        s.results.entries,
 	})
 }
@@ -98,7 +99,7 @@ func UnmarshalState(data []byte) (*State, error) {
 		state.appendAuditEntry(entry)
 	}
 	for _, result := range snapshot.Results {
-		state.results.appendEntry(result, 1, retainedResults)
+		state.pushResult(result)
 	}
 	return state, nil
 }

@@ -16,7 +16,9 @@ import (
 // on the size of the state, and the removal of expired tokens.
 const secondReleaseRules = 2
 
-// thirdReleaseRules is the rules version of 0.3.0.
+// thirdReleaseRules is the rules version of 0.3.0. It adds:
+//   - the retention of results by age, and of older audit entries by actor;
+//   - a conflict error that names no object of another tenant.
 const thirdReleaseRules = 3
 
 // Inventory returns the recorded software of the nodes. It is nil until every replica has left version 0.1.0.

@@ -31,6 +31,8 @@ type State struct {
 	tokens  btree.Map[string, *vasterlinev1.Token]
 	audit   boundedLog[*vasterlinev1.AuditEntry]
 	results boundedLog[*statev1.Result]
+	// olderAudit holds a fair share, for each actor, of the entries that audit has dropped.
+	olderAudit boundedLog[*vasterlinev1.AuditEntry]
 
 	// The rest is derived, and not part of a snapshot.
 	index   index

@@ -90,7 +90,7 @@ func (t *transaction) finalizeState() *Error {
 		if t.next.CountObjects(kind) > maxObjectCounts[kind] {
 			return newCountError(kind, maxObjectCounts[kind])
 		}
-		if err := cmp.Or(t.next.checkConstraints(key), t.next.checkBackupPrefixes(t.changes[index]), t.next.checkPoPFeatures(t.changes[index])); err != nil {
+		if err := cmp.Or(t.next.checkConstraints(key, t.actor), t.next.checkBackupPrefixes(t.changes[index]), t.next.checkPoPFeatures(t.changes[index])); err != nil {
 			return err.withObject(kind, name)
 		}
 	}

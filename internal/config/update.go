@@ -54,6 +54,24 @@ func (m *Machine) PinState() func(generation uint32, revision uint64) *vasterlin
 	return m.State().UpdateSince
 }
 
+// getFirstVisibleRevision returns the revision that assigned the ID of reader's tenant, or 0 for an operator.
+// A tenant has no field that can change. What has its name at an earlier revision belonged to another ID.
+func (s *State) getFirstVisibleRevision(reader *vasterlinev1.Token) uint64 {
+	return s.FindObject(vasterlinev1.KindTenant, reader.Tenant).GetRevision()
+}
+
+// BuildVisibleUpdate is UpdateSince with only the objects that reader may see.
+func (s *State) BuildVisibleUpdate(reader *vasterlinev1.Token, generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
+	if revision < s.getFirstVisibleRevision(reader) {
+		revision = 0
+	}
+	update := s.UpdateSince(generation, revision)
+	if update != nil {
+		FilterUpdate(reader, update)
+	}
+	return update
+}
+
 // FilterUpdate removes from update the objects that reader may not see.
 func FilterUpdate(reader *vasterlinev1.Token, update *vasterlinev1.ConfigUpdate) {
 	isHidden := func(object *vasterlinev1.Object) bool { return !isVisible(reader, object) }

@@ -109,9 +109,9 @@ func (s *server) Watch(ctx context.Context, request *connect.Request[vasterlinev
 		if err != nil {
 			return convertError(err)
 		}
-		if update := state.UpdateSince(generation, revision); update != nil {
+		if update := state.BuildVisibleUpdate(token, generation, revision); update != nil {
 			generation, revision = update.Generation, update.Revision
-			if config.FilterUpdate(token, update); update.Full || len(update.Put)+len(update.Deleted) > 0 {
+			if update.Full || len(update.Put)+len(update.Deleted) > 0 {
 				if err := stream.Send(update); err != nil {
 					return err
 				}

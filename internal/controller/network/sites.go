@@ -40,7 +40,7 @@ func resolveFilter(ctx context.Context, state *config.State, filter siteFilter) 
 	}
 	if name := cmp.Or(filter.GetTenant(), getCallerTenant(ctx)); name != "" {
 		tenant := state.FindObject(vasterlinev1.KindTenant, name).GetTenant()
-		if tenant == nil || !isVisible(ctx, name) {
+		if tenant == nil || !isVisible(ctx, state, name) {
 			return nil, 0, newNotFoundError("tenant", name)
 		}
 		tenantID = tenant.Id

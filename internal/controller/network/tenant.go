@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -16,7 +17,19 @@ var TenantProcedures = []string{
 	vasterlinev1connect.NetworkServiceTraceProcedure,
 }
 
-type tenantKey struct{}
+// TenantIDHeader accompanies FormatTenantPrefix, because the name may pass to another tenant while a request is
+// in flight. A replica of 0.2.0 does not send it.
+const TenantIDHeader = "Vasterline-Tenant-Id"
+
+// FormatTenantID returns the value of TenantIDHeader.
+func FormatTenantID(state *config.State, tenant string) string {
+	return fmt.Sprint(state.FindObject(vasterlinev1.KindTenant, tenant).GetTenant().GetId())
+}
+
+type (
+	tenantKey   struct{}
+	tenantIDKey struct{}
+)
 
 // FormatTenantPrefix returns what precedes the procedure in the path of a tenant's request. A leader of
 // an earlier version refuses such a path, where it would ignore a header and answer for all tenants.
@@ -27,7 +40,8 @@ func AddTenantRoutes(mux *http.ServeMux, handler http.Handler) {
 	for _, procedure := range TenantProcedures {
 		mux.HandleFunc(FormatTenantPrefix("{tenant}")+procedure, func(writer http.ResponseWriter, request *http.Request) {
 			tenant := request.PathValue("tenant")
-			request = request.WithContext(context.WithValue(request.Context(), tenantKey{}, tenant))
+			ctx := context.WithValue(request.Context(), tenantIDKey{}, request.Header.Get(TenantIDHeader))
+			request = request.WithContext(context.WithValue(ctx, tenantKey{}, tenant))
 			http.StripPrefix(FormatTenantPrefix(tenant), handler).ServeHTTP(writer, request)
 		})
 	}
@@ -39,14 +53,15 @@ func getCallerTenant(ctx context.Context) string {
 	return tenant
 }
 
-func isVisible(ctx context.Context, owner string) bool {
-	return getCallerTenant(ctx) == "" || getCallerTenant(ctx) == owner
+func isVisible(ctx context.Context, state *config.State, owner string) bool {
+	tenantID, _ := ctx.Value(tenantIDKey{}).(string)
+	return getCallerTenant(ctx) == "" || getCallerTenant(ctx) == owner && (tenantID == "" || tenantID == FormatTenantID(state, owner))
 }
 
 // findSite does not distinguish the site of another tenant from a missing one.
 func findSite(ctx context.Context, state *config.State, name string) (*vasterlinev1.Site, error) {
 	site := state.FindObject(vasterlinev1.KindSite, name).GetSite()
-	if site == nil || !isVisible(ctx, site.Tenant) {
+	if site == nil || !isVisible(ctx, state, site.Tenant) {
 		return nil, newNotFoundError("site", name)
 	}
 	return site, nil

@@ -469,8 +469,12 @@ type Result struct {
 	// The node that joined or was removed.
 	NodeId                uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	TokenCreateUnixTimeNs int64  `protobuf:"varint,7,opt,name=token_create_unix_time_ns,json=tokenCreateUnixTimeNs,proto3" json:"token_create_unix_time_ns,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The time of the command, from rules version 3.
+	UnixTimeNs int64 `protobuf:"varint,8,opt,name=unix_time_ns,json=unixTimeNs,proto3" json:"unix_time_ns,omitempty"`
+	// An earlier command produced the result. Never stored.
+	IsReplay      bool `protobuf:"varint,9,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -550,6 +554,20 @@ func (x *Result) GetTokenCreateUnixTimeNs() int64 {
 		return x.TokenCreateUnixTimeNs
 	}
 	return 0
+}
+
+func (x *Result) GetUnixTimeNs() int64 {
+	if x != nil {
+		return x.UnixTimeNs
+	}
+	return 0
+}
+
+func (x *Result) GetIsReplay() bool {
+	if x != nil {
+		return x.IsReplay
+	}
+	return false
 }
 
 type Snapshot struct {
@@ -793,7 +811,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xb2\x02\n" +
+	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xf1\x02\n" +
 	"\x06Result\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\fR\n" +
 	"requestKey\x12%\n" +
@@ -803,7 +821,10 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\tviolation\x18\x04 \x01(\v2\x18.vasterline.v1.ViolationR\tviolation\x126\n" +
 	"\asummary\x18\x05 \x01(\v2\x1c.vasterline.v1.ApplyResponseR\asummary\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x128\n" +
-	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\"\x99\x04\n" +
+	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\x12 \n" +
+	"\funix_time_ns\x18\b \x01(\x03R\n" +
+	"unixTimeNs\x12\x1b\n" +
+	"\tis_replay\x18\t \x01(\bR\bisReplay\"\x99\x04\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
