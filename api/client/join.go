@@ -2,12 +2,16 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/api/vasterline/v1/vasterlinev1connect"
@@ -15,20 +19,32 @@ import (
 
 // ListJoinPops returns the PoPs whose delays Join needs: none if the site already has PoPs.
 func ListJoinPops(ctx context.Context, token *vasterlinev1.JoinToken) ([]*vasterlinev1.PopEndpoint, error) {
-	response, err := callJoinService(ctx, token, vasterlinev1connect.JoinServiceClient.ListJoinPops, &vasterlinev1.ListJoinPopsRequest{})
+	response, err := callJoinService(ctx, token, vasterlinev1connect.JoinServiceClient.ListJoinPops, connect.NewRequest(&vasterlinev1.ListJoinPopsRequest{}))
 	return response.GetPops(), err
 }
 
-// Join enrolls a node as the subject of token.
+// JoinSecretHeader holds a random value that only the joining node knows. A replica answers a repeated
+// join only if its request ID is DeriveJoinRequestID of that value.
+const JoinSecretHeader = "Vasterline-Join-Secret"
+
+// DeriveJoinRequestID returns the SHA-256 of secret in hexadecimal.
+func DeriveJoinRequestID(secret string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
+}
+
+// Join enrolls a node as the subject of token. A request.RequestId, if set, is the value of JoinSecretHeader.
 func Join(ctx context.Context, token *vasterlinev1.JoinToken, request *vasterlinev1.JoinRequest) (*vasterlinev1.JoinResponse, error) {
-	return callJoinService(ctx, token, vasterlinev1connect.JoinServiceClient.Join, request)
+	secret, wrapped := cmp.Or(request.RequestId, rand.Text()), connect.NewRequest(proto.CloneOf(request))
+	wrapped.Msg.RequestId = DeriveJoinRequestID(secret)
+	wrapped.Header().Set(JoinSecretHeader, secret)
+	return callJoinService(ctx, token, vasterlinev1connect.JoinServiceClient.Join, wrapped)
 }
 
 func callJoinService[Request, Response any](
 	ctx context.Context,
 	token *vasterlinev1.JoinToken,
 	method func(vasterlinev1connect.JoinServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
-	request *Request,
+	request *connect.Request[Request],
 ) (*Response, error) {
 	pool, err := newEndpointPool(Options{Endpoints: token.GetEndpoints(), Token: token.GetSecret()}, &tls.Config{
 		// The node does not have the CA yet. VerifyConnection takes it from the server's chain.
@@ -42,7 +58,7 @@ func callJoinService[Request, Response any](
 	}
 	defer pool.transport.CloseIdleConnections()
 	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(pool.wrapWithRetries))
-	response, err := method(vasterlinev1connect.NewJoinServiceClient(pool, baseURL, retries), ctx, connect.NewRequest(request))
+	response, err := method(vasterlinev1connect.NewJoinServiceClient(pool, baseURL, retries), ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,12 @@ func (s *server) CreateTokens(ctx context.Context, request *connect.Request[vast
 	if err != nil {
 		return nil, err
 	}
+	// The state machine does not authenticate a replay, and only a valid token may read the secrets.
+	if result.IsReplay {
+		if _, _, err := s.readState(ctx, writerRoles); err != nil {
+			return nil, err
+		}
+	}
 	state, response := s.Machine.State(), &vasterlinev1.CreateTokensResponse{}
 	for _, requested := range request.Msg.Tokens {
 		name := config.GetTokenName(requested)

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"vasterline.dev/vasterline/api/client"
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
@@ -51,8 +52,18 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	if err != nil {
 		return nil, err
 	}
+	var proofErr error
+	if result.IsReplay {
+		if err := s.Store.Barrier(ctx); err != nil { // The local state may lack a revocation.
+			return nil, err
+		}
+		proofErr = verifyJoinSecret(request)
+	}
 	response := &vasterlinev1.JoinResponse{Name: name, NodeId: result.NodeId}
 	if kind == vasterlinev1.KindReplica {
+		if proofErr != nil {
+			return nil, proofErr
+		}
 		return connect.NewResponse(response), s.admitReplica(ctx, request.Msg, response)
 	}
 	state := s.Machine.State()
@@ -61,6 +72,9 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	if object.GetNodeIdentity(nodeIndex).GetNodeId() != result.NodeId {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s %q was revoked after this join", kind, name))
 	}
+	if proofErr != nil {
+		return nil, proofErr
+	}
 	if site := object.GetSite(); site != nil {
 		response.Id, response.Assignment = site.Id, state.BuildAssignment(site)
 		response.Assignment.Routes = state.ListRoutes(site)
@@ -68,6 +82,16 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	}
 	response.Id, response.Pop = object.GetPop().Id, object.GetPop()
 	return connect.NewResponse(response), s.issueCredentials(pki.RolePoP, request.Msg, response)
+}
+
+// verifyJoinSecret requires that a repeated join comes from the node that made it. The token is spent, and
+// the rest of the request is public.
+func verifyJoinSecret(request *connect.Request[vasterlinev1.JoinRequest]) error {
+	if secret := request.Header().Get(client.JoinSecretHeader); secret != "" && client.DeriveJoinRequestID(secret) == request.Msg.RequestId {
+		return nil
+	}
+	return connect.NewError(connect.CodeUnauthenticated,
+		fmt.Errorf("the join token was already used; repeating its join requires the header %s, whose SHA-256 is request_id", client.JoinSecretHeader))
 }
 
 // requireJoinedPop rejects a join that would give an edge no PoP's key. Edges learn of changes only from
@@ -116,7 +140,13 @@ func validateJoinRequest(kind string, request *vasterlinev1.JoinRequest) error {
 func (s *server) admitReplica(ctx context.Context, request *vasterlinev1.JoinRequest, response *vasterlinev1.JoinResponse) (err error) {
 	replica := request.Replica
 	member := store.Member{ID: response.NodeId, Name: response.Name, Addresses: replica.Addresses, APIAddress: replica.ApiAddress}
-	if err := s.Store.AddMember(ctx, member); err != nil {
+	err = s.Store.AddMemberIf(ctx, member, func() error {
+		if s.Machine.State().IsLatestReplicaJoin(member.Name, request.RequestId) {
+			return nil
+		}
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("replica %q was removed or replaced after this join", member.Name))
+	})
+	if err != nil {
 		return err
 	}
 	if response.CaPrivateKey, err = s.Authority.MarshalKey(); err != nil {
