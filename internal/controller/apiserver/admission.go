@@ -56,6 +56,7 @@ var largeResponseProcedures = []string{
 	vasterlinev1connect.AccessServiceListTokensProcedure,
 	vasterlinev1connect.AccessServiceListAuditEntriesProcedure,
 	vasterlinev1connect.ClusterServiceBackupProcedure,
+	vasterlinev1connect.JoinServiceJoinProcedure,
 	vasterlinev1connect.NetworkServiceListPathsProcedure,
 	vasterlinev1connect.NetworkServiceGetRoutesProcedure,
 	vasterlinev1connect.NetworkServiceListIncidentsProcedure,
@@ -66,8 +67,8 @@ var largeResponseProcedures = []string{
 // theirs too, so a slow one delays no write.
 type tier struct {
 	tierLimits
-	services       http.Handler
-	calls, watches admission.Pool
+	services                  http.Handler
+	calls, watches, proposals admission.Pool
 }
 
 func newTier(limits tierLimits, services http.Handler) *tier {
@@ -78,6 +79,8 @@ func newTier(limits tierLimits, services http.Handler) *tier {
 		ResponseBytes: accountsPerPool * account.ResponseBytes,
 	}
 	t.calls.AccountLimit, t.calls.TotalLimit = account, total
+	account.Slots = total.Slots * 3 / 4
+	t.proposals.AccountLimit, t.proposals.TotalLimit = account, total
 	account.Slots, total.Slots = 1, watchEncoderCount
 	t.watches.AccountLimit, t.watches.TotalLimit = account, total
 	return t
@@ -100,11 +103,20 @@ func (s *server) selectAccount(ctx context.Context) (_ *tier, accountName string
 	}
 }
 
-type ticketKey struct{}
-
-func getTicket(ctx context.Context) *admission.Ticket {
-	return ctx.Value(ticketKey{}).(*admission.Ticket)
+// admittedRequest is in the context of every request that reaches a service.
+type admittedRequest struct {
+	tier        *tier
+	accountName string
+	ticket      *admission.Ticket
 }
+
+type admittedRequestKey struct{}
+
+func getAdmittedRequest(ctx context.Context) admittedRequest {
+	return ctx.Value(admittedRequestKey{}).(admittedRequest)
+}
+
+func getTicket(ctx context.Context) *admission.Ticket { return getAdmittedRequest(ctx).ticket }
 
 // admitRequest applies the caller's limits before the request is decoded.
 func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request) {
@@ -142,7 +154,7 @@ func (t *tier) serveRequest(accountName string, writer http.ResponseWriter, requ
 	if err := ticket.AcquireSlots(request.Context(), estimateSlotCount(request, len(body), pool.AccountLimit.Slots)); err != nil {
 		return err
 	}
-	request = request.WithContext(context.WithValue(request.Context(), ticketKey{}, ticket))
+	request = request.WithContext(context.WithValue(request.Context(), admittedRequestKey{}, admittedRequest{t, accountName, ticket}))
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	estimateBytes := estimateMessageBytes
 	if strings.HasPrefix(request.URL.Path, "/"+vasterlinev1connect.NetworkServiceName+"/") {

@@ -10,13 +10,21 @@ import (
 	"net/http/httputil"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/network"
 	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/transport"
+)
+
+const (
+	// abandonedRequestTimeout bounds the wait for the leader's response after the client has disconnected.
+	abandonedRequestTimeout = 10 * time.Second
+	leaderPollInterval      = 100 * time.Millisecond
 )
 
 // FormatReplicaHost returns the host by which NewReplicaTransport reaches the replica with nodeID.
@@ -50,7 +58,7 @@ func (s *server) serveNetwork(writer http.ResponseWriter, request *http.Request)
 	if isLeader {
 		readState = s.readState
 	}
-	_, token, err := readState(request.Context(), roles)
+	state, token, err := readState(request.Context(), roles)
 	if err != nil {
 		writeError(writer, request, err)
 		return
@@ -58,6 +66,7 @@ func (s *server) serveNetwork(writer http.ResponseWriter, request *http.Request)
 	if token.Role == vasterlinev1.Token_TENANT {
 		request = request.Clone(request.Context())
 		request.URL.Path, request.URL.RawPath = network.FormatTenantPrefix(token.Tenant)+request.URL.Path, ""
+		request.Header.Set(network.TenantIDHeader, network.FormatTenantID(state, token.Tenant))
 	}
 	if isLeader {
 		s.NetworkHandler.ServeHTTP(writer, request)
@@ -69,8 +78,14 @@ func (s *server) serveNetwork(writer http.ResponseWriter, request *http.Request)
 // forwardToLeader withholds the response until a read barrier has confirmed the caller's token. The
 // two run concurrently, because each takes a round trip to the leader.
 func (s *server) forwardToLeader(writer http.ResponseWriter, request *http.Request, roles roleSet) {
-	ctx, cancel := context.WithCancel(request.Context())
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 	defer cancel()
+	leaderID := s.Store.Status().LeaderID
+	// The leader finishes its work even if the client disconnects, so the request keeps its slots until then.
+	defer context.AfterFunc(request.Context(), func() {
+		s.waitForLeaderChange(ctx, leaderID)
+		cancel()
+	})()
 	confirmToken := sync.OnceValue(func() error {
 		_, _, err := s.readState(ctx, roles)
 		if err != nil {
@@ -81,7 +96,7 @@ func (s *server) forwardToLeader(writer http.ResponseWriter, request *http.Reque
 	go func() { _ = confirmToken() }() // Both handlers below read the result.
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL.Scheme, request.Out.URL.Host = "http", FormatReplicaHost(s.Store.Status().LeaderID)
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", FormatReplicaHost(leaderID)
 		},
 		Transport:      s.ReplicaTransport,
 		ModifyResponse: func(*http.Response) error { return confirmToken() },
@@ -91,4 +106,13 @@ func (s *server) forwardToLeader(writer http.ResponseWriter, request *http.Reque
 		},
 	}
 	proxy.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// waitForLeaderChange also returns when ctx ends, and after abandonedRequestTimeout.
+func (s *server) waitForLeaderChange(ctx context.Context, leaderID uint64) {
+	ctx, cancel := context.WithTimeout(ctx, abandonedRequestTimeout)
+	defer cancel()
+	for ctx.Err() == nil && s.Store.Status().LeaderID == leaderID {
+		_ = ctxtime.Sleep(ctx, leaderPollInterval) // The loop checks ctx.
+	}
 }

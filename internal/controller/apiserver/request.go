@@ -102,7 +102,8 @@ func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *sta
 	if err != nil {
 		return nil, err
 	}
-	// The first attempt of a repeated request may have deleted its own token.
+	// The first attempt of a repeated request may have deleted its own token. A result holds no secret, but
+	// a handler that derives a secret or an effect from a replay must authenticate the caller itself.
 	_, _, err = s.readLocalState(ctx, roles)
 	if result := s.Machine.FindResult(command); result != nil {
 		return config.UnpackResult(command, result)
@@ -113,7 +114,13 @@ func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *sta
 	if err := s.checkReplicaFeatures(ctx, command); err != nil {
 		return nil, err
 	}
-	outcome, err := s.Store.Propose(ctx, entry)
+	release, err := admitProposal(ctx, s.Machine.State(), command)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	// The entry is applied even if the client disconnects, so the request keeps its slots until then.
+	outcome, err := s.Store.Propose(context.WithoutCancel(ctx), entry)
 	if err != nil {
 		return nil, err
 	}
