@@ -11,12 +11,17 @@ import (
 )
 
 // addMemberStatuses does nothing for a PoP that declares no members.
-func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapshot, pop *vasterlinev1.Pop) {
+func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapshot, index int) {
+	pop := snapshot.PoPs[index]
 	if len(pop.Members) == 0 {
 		return
 	}
 	for _, member := range pop.ListJoinedMembers() {
-		status.Members = append(status.Members, buildMemberStatus(snapshot, wire.PoPID(pop.Id), member))
+		added := buildMemberStatus(snapshot, wire.PoPID(pop.Id), member)
+		if member.Drained {
+			added.Drain = buildMemberDrainProgress(snapshot, index, []*vasterlinev1.Member{member}, wire.AnyProvider)
+		}
+		status.Members = append(status.Members, added)
 	}
 	status.CapacityWarning = describeMissingCapacity(status.Members)
 }
@@ -29,12 +34,6 @@ func buildMemberStatus(snapshot *planner.Snapshot, pop wire.PoPID, member *vaste
 	}
 	if report.IsFresh() {
 		status.IsDesignated, status.Weight, status.CustomerPacketsPerSecond = !report.IsUndesignated, report.MemberWeight, report.CustomerPacketsPerSecond
-	}
-	if member.Drained {
-		status.Drain = &vasterlinev1.DrainProgress{PendingPopCount: snapshot.DrainPendingPoPCount}
-		status.Drain.SafeToStop = status.State == vasterlinev1.MemberStatus_DOWN ||
-			snapshot.DrainPendingPoPCount == 0 && report.IsFresh() && showsDrain(snapshot, report) && report.CustomerPacketsPerSecond == 0
-		addStrandedSites(status.Drain, report, wire.AnyProvider)
 	}
 	return status
 }

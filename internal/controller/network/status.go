@@ -71,13 +71,9 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 		}
 	}
 	if pop.Drained {
-		status.Drain = buildDrainProgress(snapshot, index, func(list wire.SegmentList) bool {
-			return slices.ContainsFunc(list[1:max(list.Len()-1, 1)], func(segment wire.Segment) bool { return segment.PoP() == id })
-		})
-		status.Drain.SafeToStop = status.Drain.SafeToStop && status.CustomerPacketsPerSecond == 0 || isKnownToBeDown(snapshot, index)
-		addStrandedSites(status.Drain, snapshot.Reports[id], wire.AnyProvider)
+		status.Drain = buildDrainProgress(snapshot, index, wire.AnyProvider)
 	}
-	addMemberStatuses(status, snapshot, pop)
+	addMemberStatuses(status, snapshot, index)
 	return status
 }
 
@@ -97,15 +93,7 @@ func buildPortStatus(snapshot *planner.Snapshot, index int, provider *vasterline
 		Inbound:  newUtilization(receivedBps, port.InboundBps),
 	}
 	if port.Drained {
-		status.Drain = buildDrainProgress(snapshot, index, func(list wire.SegmentList) bool {
-			for hop := 1; hop < list.Len(); hop++ {
-				if uint32(list[hop].Provider()) == provider.Id && (list[hop-1].PoP() == pop.ID || list[hop].PoP() == pop.ID) {
-					return true
-				}
-			}
-			return false
-		})
-		addStrandedSites(status.Drain, snapshot.Reports[pop.ID], wire.ProviderID(provider.Id))
+		status.Drain = buildDrainProgress(snapshot, index, wire.ProviderID(provider.Id))
 	}
 	return status
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -9,10 +10,13 @@ import (
 
 // countPoPsWithoutDrain returns how many running PoPs have yet to install drainVersion and its epoch.
 func (s *Snapshot) countPoPsWithoutDrain(drainVersion wire.ConfigVersion) (popCount uint32) {
-	for index, pop := range s.Topology.PoPs {
-		report := s.Reports[pop.ID]
-		isOutdated := drainVersion != s.DrainVersion || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || s.DrainVersion.IsAfter(report.GetVersion())
-		if isOutdated && s.GetPoPState(index) != vasterlinev1.PopStatus_DOWN {
+	for index, pop := range s.PoPs {
+		isOutdated := func(member *vasterlinev1.Member) bool {
+			report := s.MemberReports[wire.PoPID(pop.Id)][member.Index]
+			return (drainVersion != s.DrainVersion || wire.Epoch(report.GetEpoch()) < s.DrainEpoch || s.DrainVersion.IsAfter(report.GetVersion())) &&
+				!s.IsMemberDown(index, member.Index)
+		}
+		if slices.ContainsFunc(pop.ListJoinedMembers(), isOutdated) {
 			popCount++
 		}
 	}

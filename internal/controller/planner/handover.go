@@ -63,11 +63,11 @@ func (p *Planner) recordHandovers(update *vasterlinev1.ConfigUpdate) (handovers 
 		}
 	}
 	for _, object := range update.Put {
-		addSite(p.sitePoPs[object.GetSite().GetId()], object.GetSite().GetPops())
+		addSite(p.sites[object.GetSite().GetId()].GetPops(), object.GetSite().GetPops())
 	}
 	if next.DrainVersion != p.config.DrainVersion {
-		for _, pops := range p.sitePoPs {
-			addSite(pops, pops)
+		for _, site := range p.sites {
+			addSite(site.Pops, site.Pops)
 		}
 	}
 	if len(handovers) == 0 {
@@ -85,14 +85,14 @@ func (p *Planner) recordHandovers(update *vasterlinev1.ConfigUpdate) (handovers 
 // recordSites needs p.mutex.
 func (p *Planner) recordSites(update *vasterlinev1.ConfigUpdate) {
 	if update.Full {
-		clear(p.sitePoPs)
+		clear(p.sites)
 	}
 	for _, object := range update.Deleted {
-		delete(p.sitePoPs, object.GetSite().GetId())
+		delete(p.sites, object.GetSite().GetId())
 	}
 	for _, object := range update.Put {
 		if site := object.GetSite(); site != nil {
-			p.sitePoPs[site.Id] = site.Pops
+			p.sites[site.Id] = site
 		}
 	}
 }

@@ -4,6 +4,7 @@ package planner
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,15 +32,14 @@ type Planner struct {
 	// wakeup tells Run that there is new input.
 	wakeup chan struct{}
 
-	mutex         sync.Mutex
-	config        *Config
-	version       wire.ConfigVersion
-	reports       map[wire.PoPID]ReceivedReport
-	memberReports map[wire.PoPID]MemberReports
-	installed     map[wire.PoPID]*route.Table
-	snapshot      *Snapshot
-	// sitePoPs holds the names of each site's PoPs, by site ID.
-	sitePoPs        map[uint32][]string
+	mutex           sync.Mutex
+	config          *Config
+	version         wire.ConfigVersion
+	reports         map[wire.PoPID]ReceivedReport
+	memberReports   map[wire.PoPID]MemberReports
+	installed       map[wire.PoPID]*route.Table
+	snapshot        *Snapshot
+	sites           map[uint32]*vasterlinev1.Site
 	reservationSets []*reservationSet
 	handoverTimes   map[solver.Handover]time.Time
 	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
@@ -71,7 +71,7 @@ func New(options Options) *Planner {
 		wakeup:        make(chan struct{}, 1),
 		config:        &Config{},
 		handoverTimes: map[solver.Handover]time.Time{},
-		sitePoPs:      map[uint32][]string{},
+		sites:         map[uint32]*vasterlinev1.Site{},
 		reports:       map[wire.PoPID]ReceivedReport{},
 		memberReports: map[wire.PoPID]MemberReports{},
 		installed:     map[wire.PoPID]*route.Table{},
@@ -140,6 +140,7 @@ func (p *Planner) GetSnapshot() *Snapshot {
 	}
 	snapshot := *p.snapshot
 	snapshot.Version, snapshot.Reports, snapshot.MemberReports = p.version, maps.Clone(p.reports), maps.Clone(p.memberReports)
+	snapshot.ListSites = p.listSites
 	snapshot.DrainPendingPoPCount = snapshot.countPoPsWithoutDrain(p.config.DrainVersion)
 	if p.config == snapshot.Config {
 		snapshot.PlannedVersion = p.version
@@ -149,4 +150,10 @@ func (p *Planner) GetSnapshot() *Snapshot {
 		snapshot.SettledVersion = p.replacedVersions[0].version
 	}
 	return &snapshot
+}
+
+func (p *Planner) listSites() []*vasterlinev1.Site {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.sites))
 }

@@ -38,6 +38,8 @@ type Snapshot struct {
 	MemberReports map[wire.PoPID]MemberReports
 	// DrainPendingPoPCount counts the running PoPs that have yet to install the latest drain or undrain.
 	DrainPendingPoPCount uint32
+	// ListSites returns the sites of the newest revision.
+	ListSites func() []*vasterlinev1.Site
 }
 
 // GetPoPState returns the state of the PoP at index.
@@ -80,6 +82,12 @@ func (s *Snapshot) GetMemberState(pop wire.PoPID, index uint32) vasterlinev1.Mem
 		return vasterlinev1.MemberStatus_DOWN
 	}
 	return vasterlinev1.MemberStatus_UNKNOWN
+}
+
+// IsMemberDown reports whether no reporting node reaches a member of the PoP at popIndex.
+func (s *Snapshot) IsMemberDown(popIndex int, memberIndex uint32) bool {
+	state := s.GetMemberState(wire.PoPID(s.PoPs[popIndex].Id), memberIndex)
+	return state == vasterlinev1.MemberStatus_DOWN || state == vasterlinev1.MemberStatus_UNKNOWN && s.GetPoPState(popIndex) == vasterlinev1.PopStatus_DOWN
 }
 
 // IsPortUp reports whether any path from a port of the PoP at index works.

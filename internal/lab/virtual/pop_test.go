@@ -38,6 +38,8 @@ type popProcess struct {
 	// These are guarded by backbone.mutex.
 	node         *pop.Node
 	storedRoutes *route.Table
+	// losesReports makes the member silent for the planner alone.
+	losesReports atomic.Bool
 	// storedPeers outlasts a lost disk.
 	storedPeers *v1.ConfigUpdate
 	// missedRoutes is the last table that a partition kept from the PoP.
@@ -177,7 +179,7 @@ func (b *backbone) sendReports(ctx context.Context, process *popProcess, node *p
 		case <-node.ReportChanges():
 		case <-time.After(450 * time.Millisecond):
 		}
-		if report := node.BuildReport(); !b.isHeadless.Load() && b.receivesFromController(process) {
+		if report := node.BuildReport(); !b.isHeadless.Load() && !process.losesReports.Load() && b.receivesFromController(process) {
 			b.installRoutes(process, nil)
 			b.confirmConfig(process)
 			time.AfterFunc(controlDelay, func() { b.planner.HandleReport(report) })

@@ -1,0 +1,76 @@
+package network
+
+import (
+	"slices"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/planner"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// attachment is what the reports of one PoP say about a site. A greater value takes precedence.
+type attachment int
+
+const (
+	notAttached attachment = iota
+	// attachedToUnreachablePoP may be in a region that is cut off, and that keeps forwarding.
+	attachedToUnreachablePoP
+	attachedToBusyDrainedMember
+	attachedToUndrainedMember
+)
+
+type popAttachments struct {
+	bySite map[uint32]attachment
+	// minimum applies to each site of the PoP.
+	minimum attachment
+}
+
+func findAttachments(snapshot *planner.Snapshot, index int) popAttachments {
+	pop, state := snapshot.PoPs[index], snapshot.GetPoPState(index)
+	found := popAttachments{bySite: map[uint32]attachment{}}
+	for _, member := range pop.ListJoinedMembers() {
+		report, current := snapshot.MemberReports[wire.PoPID(pop.Id)][member.Index], notAttached
+		switch isDrained := pop.Drained || member.Drained; {
+		case state == vasterlinev1.PopStatus_DOWN:
+			current = attachedToUnreachablePoP
+		case snapshot.IsMemberDown(index, member.Index):
+		case isDrained && (!report.IsFresh() || report.CustomerPacketsPerSecond > 0):
+			current = attachedToBusyDrainedMember
+		case !isDrained && report.IsFresh():
+			current = attachedToUndrainedMember
+		}
+		if report.Report == nil {
+			found.minimum = max(found.minimum, current)
+		}
+		for _, site := range report.GetConnectedSites() {
+			found.bySite[site] = max(found.bySite[site], current)
+		}
+	}
+	return found
+}
+
+// listDependentSites returns the sites that keep a drain at the PoP at index from being safe. An edge takes any
+// drained PoP or member as a last resort, so one of them can be idle only because another has taken its sites back.
+func listDependentSites(snapshot *planner.Snapshot, index int) (names []string) {
+	drained, isDown := snapshot.PoPs[index], isKnownToBeDown(snapshot, index)
+	if !drained.HasJoined() {
+		return nil
+	}
+	byPoP := make(map[string]popAttachments, len(snapshot.PoPs))
+	for other, pop := range snapshot.PoPs {
+		byPoP[pop.Name] = findAttachments(snapshot, other)
+	}
+	for _, site := range snapshot.ListSites() {
+		best := notAttached
+		for _, name := range site.Pops {
+			best = max(best, byPoP[name].minimum, byPoP[name].bySite[site.Id])
+		}
+		// An unreachable PoP may also be a transit PoP for the sites of another.
+		isDependent := best == attachedToUnreachablePoP && isDown || best == attachedToBusyDrainedMember && !isDown && slices.Contains(site.Pops, drained.Name)
+		if isDependent && site.HasJoined() {
+			names = append(names, site.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
