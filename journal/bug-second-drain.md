@@ -6,10 +6,12 @@
 
 **Cause.** Among drained PoPs an edge takes the first, so the second drain sent the site back to the first PoP. Each drain looked only at its own packets and routes.
 
-**Fix.** A drain waits while one of its sites has no undrained member and a drained one carries packets. It also waits while a route uses another drained PoP or port for which it could stand in.
+**Fix.** Among drained PoPs, members and ports, edges, ingresses and the solver prefer the one that was drained last, so that drain waits.
+A node that starts after both drains does not know their order. For that case a drain also waits while one of its sites has no undrained member and a drained one carries packets.
 
-Not built: making every drain wait for all others. One drain that cannot finish would block maintenance everywhere. Keeping the edge on its current PoP would not cover a restart of that edge.
+The first attempt had only the second rule. The later drain waited, but stopping the first PoP still lost 3% of 200 pings, because the site had returned to it.
+Making every drain wait for all others was not built: one that cannot finish would block maintenance everywhere.
 
 **Cost.** A status request scans the sites once for each drained PoP or member.
 
-**Tests.** `TestSecondDrainWaitsWhileItsSiteUsesTheFirstDrainedPoP`, `TestBothMembersOfALastPoPAreNeverBothSafe` and `TestLaterDrainWaitsWhileItsRoutesUseAnEarlierDrainedPoP`.
+**Tests.** `TestSecondDrainWaitsWhileItsSiteUsesTheFirstDrainedPoP`, `TestBothMembersOfALastPoPAreNeverBothSafe` and `TestRoutesStayOnTheTransitPoPThatWasDrainedLast`.

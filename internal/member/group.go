@@ -5,6 +5,7 @@
 package member
 
 import (
+	"cmp"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type Group struct {
 
 	mutex           sync.Mutex
 	joined, drained wire.MemberSet
+	// lastDrained holds the members of the latest drain. The earlier ones may already be stopping.
+	lastDrained wire.MemberSet
 	// undrained holds the members without a status since their drain ended.
 	undrained wire.MemberSet
 	// reported holds the members that another node has reported as unusable, until their next status.
@@ -48,6 +51,7 @@ func (g *Group) GetView() *View {
 func (g *Group) Configure(joined, drained wire.MemberSet) (toCheck wire.MemberSet) {
 	g.update(func() {
 		toCheck = joined & g.drained &^ drained &^ g.GetView().Eligible
+		g.lastDrained = cmp.Or(drained&^g.drained, g.lastDrained&drained)
 		g.joined, g.drained, g.undrained = joined, drained, g.undrained|toCheck
 	})
 	return toCheck
@@ -152,7 +156,7 @@ func (g *Group) buildView() (view View) {
 	}
 	view.Joined = g.joined
 
-	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained, ^heldDown)
+	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained, g.lastDrained, ^heldDown)
 	view.Claiming &= view.Working
 	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()

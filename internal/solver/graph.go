@@ -130,11 +130,11 @@ func (g *graph) computePathCost(from, to, provider int) cost {
 	if path.State == PathDegraded {
 		total += degradedCost
 	}
-	if g.PoPs[from].Ports[provider].Drained || g.PoPs[to].Ports[provider].Drained {
-		total += drainedCost
+	if outbound, inbound := &g.PoPs[from].Ports[provider], &g.PoPs[to].Ports[provider]; outbound.Drained || inbound.Drained {
+		total += drainedCost * (1 + cost(outbound.LaterDrainCount) + cost(inbound.LaterDrainCount))
 	}
 	if g.PoPs[to].Drained { // Every route to an egress pays this once, so it ranks only transit.
-		total += drainedCost
+		total += drainedCost * (1 + cost(g.PoPs[to].LaterDrainCount))
 	}
 	return total
 }

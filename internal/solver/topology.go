@@ -38,6 +38,8 @@ type Port struct {
 	// These are like Path.IsMeasured.
 	IsOutboundMeasured, IsInboundMeasured bool
 	Drained                               bool
+	// LaterDrainCount is as in PoP.
+	LaterDrainCount uint8
 }
 
 // PoP is a node of the topology.
@@ -45,6 +47,8 @@ type PoP struct {
 	ID wire.PoPID
 	// Drained excludes the PoP from transit, except for pairs that have no other route.
 	Drained bool
+	// LaterDrainCount makes a drained PoP yield to those drained after it, because it may already be stopping.
+	LaterDrainCount uint8
 	// Suspect marks a PoP that may just have failed. New routes avoid it, but installed routes
 	// stay, so that a false alarm moves no traffic.
 	Suspect bool

@@ -1153,8 +1153,7 @@ func (x *Utilization) GetCapacityMbps() float64 {
 
 type DrainProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Routes, backups aside, that still transit the PoP or use the port because they have no alternative,
-	// and those that use another drained PoP or port in its stead.
+	// Routes, backups aside, that still transit the PoP or use the port because they have no alternative.
 	RouteCount uint32 `protobuf:"varint,1,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
 	// Running PoPs that have not yet installed the revision or the routes of the drain.
 	PendingPopCount uint32 `protobuf:"varint,2,opt,name=pending_pop_count,json=pendingPopCount,proto3" json:"pending_pop_count,omitempty"`

@@ -16,6 +16,8 @@ type Config struct {
 	Classes   []*vasterlinev1.Class
 	// DrainVersion is the last version that drained or undrained a PoP or port.
 	DrainVersion wire.ConfigVersion
+	// drainVersions holds the version in which this planner first saw each drain.
+	drainVersions map[drain]wire.ConfigVersion
 }
 
 // apply returns c itself if update changes only sites, tenants and policies.
@@ -31,6 +33,10 @@ func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 	}
 	if !slices.Equal(c.listDrains(), next.listDrains()) {
 		next.DrainVersion = wire.NewConfigVersion(update)
+	}
+	next.drainVersions = map[drain]wire.ConfigVersion{}
+	for _, current := range next.listDrains() {
+		next.drainVersions[current] = cmp.Or(c.drainVersions[current], next.DrainVersion)
 	}
 	return next
 }

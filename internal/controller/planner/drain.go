@@ -5,6 +5,7 @@ import (
 	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/solver"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -36,4 +37,28 @@ func (l *leader) setDrainProgress(now time.Time, next *Snapshot) {
 	} else if next.DrainInstalledAt.IsZero() {
 		next.DrainInstalledAt = now
 	}
+}
+
+// setDrainOrder needs a topology that is parallel to c.PoPs.
+func (c *Config) setDrainOrder(topology *solver.Topology) {
+	for index, pop := range c.PoPs {
+		topology.PoPs[index].LaterDrainCount = c.countLaterDrains(drain{pop: pop.Name})
+		for _, provider := range c.Providers {
+			topology.PoPs[index].Ports[provider.Id].LaterDrainCount = c.countLaterDrains(drain{pop.Name, provider.Name})
+		}
+	}
+}
+
+func (c *Config) countLaterDrains(earlier drain) (count uint8) {
+	const maxCount = 100 // Keeps the cost of the longest route finite.
+	version, isDrained := c.drainVersions[earlier]
+	if !isDrained {
+		return 0
+	}
+	for _, other := range c.drainVersions {
+		if other.IsAfter(version) && count < maxCount {
+			count++
+		}
+	}
+	return count
 }

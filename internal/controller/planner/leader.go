@@ -171,6 +171,7 @@ func (l *leader) solve(now time.Time) {
 	}
 	l.updatePacketSizes()
 	l.setPacketRateLimits(input.Topology)
+	l.appliedConfig.setDrainOrder(input.Topology)
 	for id := range l.ingresses {
 		input.Demands[id] = l.listDemands(id)
 	}

@@ -36,20 +36,26 @@ func TestBothMembersOfALastPoPAreNeverBothSafe(t *testing.T) {
 				time.Sleep(drainTimeout)
 				assert.Equal(b.t, step == 0, b.getPoPStatus(iad).GetMembers()[index].GetDrain().GetSafeToStop(), "member %d of %v", index, order)
 			}
+			assert.Zero(b.t, b.getPoPStatus(iad).GetMembers()[order[0]].GetCustomerPacketsPerSecond())
 		})
 	}
 }
 
 // fra, sjc and nrt are the only transit PoPs from iad to sin, and nrt is too slow for either copy.
-func TestLaterDrainWaitsWhileItsRoutesUseAnEarlierDrainedPoP(t *testing.T) {
+func TestRoutesStayOnTheTransitPoPThatWasDrainedLast(t *testing.T) {
 	t.Parallel()
 	const fra, nrt = 4, 5
 	faults := []string{"{action: set_paths, from: [iad, lhr], to: sin, down: true}", "{action: set_paths, to: nrt, add_delay_ms: 150}"}
 	runBackbone(t, backboneOptions{seed: 28, popCount: 6, initialFaults: faults}, func(b *backbone) {
+		b.startFlow(voice, iad, sin)
 		for _, index := range []int{fra, sjc, nrt} {
 			b.setDrained(index, true)
 			assert.Equal(b.t, index != nrt, b.waitUntilSafeToStop(index), "PoP %d", index)
 		}
+		b.assertNoLoss(observeFlows(b.flows, time.Second, func() {
+			b.pops[fra].stop()
+			b.pops[sjc].stop()
+		}))
 	})
 }
 
