@@ -3,12 +3,19 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/ctxtime"
 )
+
+// reachabilityDelay exceeds the time for which a stopped replica is still listed as reachable.
+const reachabilityDelay = 1500 * time.Millisecond
 
 func newReplicaCommand() *cobra.Command {
 	return newCommandGroup("replica", "List, add and remove controller replicas",
@@ -20,6 +27,23 @@ func newReplicaCommand() *cobra.Command {
 
 func (c *apiCall) getClusterStatus(ctx context.Context) (*vasterlinev1.GetStatusResponse, error) {
 	return client.Call(ctx, c.Cluster.GetStatus, &vasterlinev1.GetStatusRequest{})
+}
+
+// listUnreadyReplicas relies only on evidence from after the call.
+func (c *apiCall) listUnreadyReplicas(ctx context.Context) (names []string, err error) {
+	probe, err := client.Call(ctx, c.Cluster.ProbeReplicas, &vasterlinev1.ProbeReplicasRequest{})
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		return probe.GetUnreadyReplicas(), err
+	}
+	// During a rolling upgrade, a replica of version 0.2.0 may answer.
+	_ = ctxtime.Sleep(ctx, reachabilityDelay) // The next call reports the error.
+	status, err := c.getClusterStatus(ctx)
+	for _, replica := range status.GetReplicas() {
+		if !replica.Voter || !replica.Reachable || replica.Recovering {
+			names = append(names, replica.Name)
+		}
+	}
+	return names, err
 }
 
 func listReplicas(ctx context.Context, call *apiCall) error {
@@ -41,6 +65,8 @@ func formatReplicas(status *vasterlinev1.GetStatusResponse) string {
 			role = "learner"
 		case replica.Recovering:
 			role = "recovering"
+		case slices.Contains(status.StalledReplicas, replica.Name):
+			role = "stalled"
 		}
 		table.addRow(replica.Name, replica.NodeId, role, replica.Reachable, replica.ApiAddress)
 	}

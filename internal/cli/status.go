@@ -60,11 +60,9 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context, target *rolloutTarge
 		return "", err
 	}
 	target.revision = cmp.Or(target.revision, max(cluster.Revision, network.Revision))
-	var names []string
-	for _, replica := range cluster.Replicas {
-		if !replica.Voter || !replica.Reachable || replica.Recovering {
-			names = append(names, replica.Name)
-		}
+	names, err := c.listUnreadyReplicas(ctx)
+	if err != nil {
+		return "", err
 	}
 	isReady := map[string]bool{}
 	for _, pop := range network.Pops {

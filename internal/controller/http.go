@@ -76,6 +76,8 @@ func (r *Replica) listReplicaFaults() (faults []string) {
 			faults = append(faults, "replica "+member.Name+" is unreachable")
 		case member.IsRecovering:
 			faults = append(faults, "replica "+member.Name+" is recovering its log")
+		case member.IsStalled:
+			faults = append(faults, "replica "+member.Name+" stores no new entries; check its disk and the path to it")
 		}
 	}
 	return faults

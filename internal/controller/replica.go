@@ -106,6 +106,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		Directories: getDirectories(r.options.Config),
 		Machine:     r.machine,
 		Software:    feature.DescribeReplica(),
+		Addresses:   newMember(r.options.Config, 0).Addresses,
 		Listener:    r.endpoint.Listen(transport.ProtocolRaft),
 		GetPeerID:   func(connection net.Conn) uint64 { return transport.GetPeer(connection).NodeID },
 		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {

@@ -182,9 +182,11 @@ type GetStatusResponse struct {
 	// leader, follower, electing, no_majority, recovering, disk_stalled, diverged, fenced, restoring or removed.
 	State string `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// The version and features of the replicas and PoPs.
-	Software      []*SoftwareGroup `protobuf:"bytes,10,rep,name=software,proto3" json:"software,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Software []*SoftwareGroup `protobuf:"bytes,10,rep,name=software,proto3" json:"software,omitempty"`
+	// Names of the reachable voters that do not store new entries, or cannot serve.
+	StalledReplicas []string `protobuf:"bytes,11,rep,name=stalled_replicas,json=stalledReplicas,proto3" json:"stalled_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -287,6 +289,94 @@ func (x *GetStatusResponse) GetSoftware() []*SoftwareGroup {
 	return nil
 }
 
+func (x *GetStatusResponse) GetStalledReplicas() []string {
+	if x != nil {
+		return x.StalledReplicas
+	}
+	return nil
+}
+
+type ProbeReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeReplicasRequest) Reset() {
+	*x = ProbeReplicasRequest{}
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeReplicasRequest) ProtoMessage() {}
+
+func (x *ProbeReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeReplicasRequest.ProtoReflect.Descriptor instead.
+func (*ProbeReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{3}
+}
+
+type ProbeReplicasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names of the replicas that do not vote, have not stored the entry, or lack a connection to another that has.
+	UnreadyReplicas []string `protobuf:"bytes,1,rep,name=unready_replicas,json=unreadyReplicas,proto3" json:"unready_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ProbeReplicasResponse) Reset() {
+	*x = ProbeReplicasResponse{}
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeReplicasResponse) ProtoMessage() {}
+
+func (x *ProbeReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeReplicasResponse.ProtoReflect.Descriptor instead.
+func (*ProbeReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProbeReplicasResponse) GetUnreadyReplicas() []string {
+	if x != nil {
+		return x.UnreadyReplicas
+	}
+	return nil
+}
+
 type RemoveReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -297,7 +387,7 @@ type RemoveReplicaRequest struct {
 
 func (x *RemoveReplicaRequest) Reset() {
 	*x = RemoveReplicaRequest{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +399,7 @@ func (x *RemoveReplicaRequest) String() string {
 func (*RemoveReplicaRequest) ProtoMessage() {}
 
 func (x *RemoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +412,7 @@ func (x *RemoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RemoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemoveReplicaRequest) GetName() string {
@@ -347,7 +437,7 @@ type RemoveReplicaResponse struct {
 
 func (x *RemoveReplicaResponse) Reset() {
 	*x = RemoveReplicaResponse{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +449,7 @@ func (x *RemoveReplicaResponse) String() string {
 func (*RemoveReplicaResponse) ProtoMessage() {}
 
 func (x *RemoveReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +462,7 @@ func (x *RemoveReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RemoveReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{6}
 }
 
 type BackupRequest struct {
@@ -383,7 +473,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +485,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +498,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{7}
 }
 
 type BackupResponse struct {
@@ -420,7 +510,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +522,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +535,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -470,7 +560,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +572,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +585,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinToken) GetSecret() string {
@@ -534,7 +624,7 @@ type ListJoinPopsRequest struct {
 
 func (x *ListJoinPopsRequest) Reset() {
 	*x = ListJoinPopsRequest{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +636,7 @@ func (x *ListJoinPopsRequest) String() string {
 func (*ListJoinPopsRequest) ProtoMessage() {}
 
 func (x *ListJoinPopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +649,7 @@ func (x *ListJoinPopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJoinPopsRequest.ProtoReflect.Descriptor instead.
 func (*ListJoinPopsRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{10}
 }
 
 type ListJoinPopsResponse struct {
@@ -571,7 +661,7 @@ type ListJoinPopsResponse struct {
 
 func (x *ListJoinPopsResponse) Reset() {
 	*x = ListJoinPopsResponse{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +673,7 @@ func (x *ListJoinPopsResponse) String() string {
 func (*ListJoinPopsResponse) ProtoMessage() {}
 
 func (x *ListJoinPopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +686,7 @@ func (x *ListJoinPopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJoinPopsResponse.ProtoReflect.Descriptor instead.
 func (*ListJoinPopsResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJoinPopsResponse) GetPops() []*PopEndpoint {
@@ -626,7 +716,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +728,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +741,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetPublicKey() []byte {
@@ -719,7 +809,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +821,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_vasterline_v1_cluster_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +834,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_vasterline_v1_cluster_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinResponse) GetName() string {
@@ -827,7 +917,7 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"recovering\x18\a \x01(\bR\n" +
 	"recovering\x12.\n" +
 	"\x13other_api_addresses\x18\b \x03(\tR\x11otherApiAddresses\"\x12\n" +
-	"\x10GetStatusRequest\"\xd2\x03\n" +
+	"\x10GetStatusRequest\"\xfd\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -842,10 +932,14 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\robject_counts\x18\b \x03(\v22.vasterline.v1.GetStatusResponse.ObjectCountsEntryR\fobjectCounts\x12\x14\n" +
 	"\x05state\x18\t \x01(\tR\x05state\x128\n" +
 	"\bsoftware\x18\n" +
-	" \x03(\v2\x1c.vasterline.v1.SoftwareGroupR\bsoftware\x1a?\n" +
+	" \x03(\v2\x1c.vasterline.v1.SoftwareGroupR\bsoftware\x12)\n" +
+	"\x10stalled_replicas\x18\v \x03(\tR\x0fstalledReplicas\x1a?\n" +
 	"\x11ObjectCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"I\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x16\n" +
+	"\x14ProbeReplicasRequest\"B\n" +
+	"\x15ProbeReplicasResponse\x12)\n" +
+	"\x10unready_replicas\x18\x01 \x03(\tR\x0funreadyReplicas\"I\n" +
 	"\x14RemoveReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -885,9 +979,10 @@ const file_vasterline_v1_cluster_service_proto_rawDesc = "" +
 	"\x0eca_certificate\x18\x06 \x01(\fR\rcaCertificate\x122\n" +
 	"\breplicas\x18\a \x03(\v2\x16.vasterline.v1.ReplicaR\breplicas\x12$\n" +
 	"\x0eca_private_key\x18\b \x01(\fR\fcaPrivateKey\x12$\n" +
-	"\x03pop\x18\t \x01(\v2\x12.vasterline.v1.PopR\x03pop2\x85\x02\n" +
+	"\x03pop\x18\t \x01(\v2\x12.vasterline.v1.PopR\x03pop2\xe1\x02\n" +
 	"\x0eClusterService\x12N\n" +
 	"\tGetStatus\x12\x1f.vasterline.v1.GetStatusRequest\x1a .vasterline.v1.GetStatusResponse\x12Z\n" +
+	"\rProbeReplicas\x12#.vasterline.v1.ProbeReplicasRequest\x1a$.vasterline.v1.ProbeReplicasResponse\x12Z\n" +
 	"\rRemoveReplica\x12#.vasterline.v1.RemoveReplicaRequest\x1a$.vasterline.v1.RemoveReplicaResponse\x12G\n" +
 	"\x06Backup\x12\x1c.vasterline.v1.BackupRequest\x1a\x1d.vasterline.v1.BackupResponse0\x012\xa7\x01\n" +
 	"\vJoinService\x12W\n" +
@@ -906,51 +1001,55 @@ func file_vasterline_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_vasterline_v1_cluster_service_proto_rawDescData
 }
 
-var file_vasterline_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_vasterline_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_vasterline_v1_cluster_service_proto_goTypes = []any{
 	(*Replica)(nil),               // 0: vasterline.v1.Replica
 	(*GetStatusRequest)(nil),      // 1: vasterline.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 2: vasterline.v1.GetStatusResponse
-	(*RemoveReplicaRequest)(nil),  // 3: vasterline.v1.RemoveReplicaRequest
-	(*RemoveReplicaResponse)(nil), // 4: vasterline.v1.RemoveReplicaResponse
-	(*BackupRequest)(nil),         // 5: vasterline.v1.BackupRequest
-	(*BackupResponse)(nil),        // 6: vasterline.v1.BackupResponse
-	(*JoinToken)(nil),             // 7: vasterline.v1.JoinToken
-	(*ListJoinPopsRequest)(nil),   // 8: vasterline.v1.ListJoinPopsRequest
-	(*ListJoinPopsResponse)(nil),  // 9: vasterline.v1.ListJoinPopsResponse
-	(*JoinRequest)(nil),           // 10: vasterline.v1.JoinRequest
-	(*JoinResponse)(nil),          // 11: vasterline.v1.JoinResponse
-	nil,                           // 12: vasterline.v1.GetStatusResponse.ObjectCountsEntry
-	nil,                           // 13: vasterline.v1.JoinRequest.PopDelaysUsEntry
-	(*SoftwareGroup)(nil),         // 14: vasterline.v1.SoftwareGroup
-	(*Reference)(nil),             // 15: vasterline.v1.Reference
-	(*PopEndpoint)(nil),           // 16: vasterline.v1.PopEndpoint
-	(*Assignment)(nil),            // 17: vasterline.v1.Assignment
-	(*Pop)(nil),                   // 18: vasterline.v1.Pop
+	(*ProbeReplicasRequest)(nil),  // 3: vasterline.v1.ProbeReplicasRequest
+	(*ProbeReplicasResponse)(nil), // 4: vasterline.v1.ProbeReplicasResponse
+	(*RemoveReplicaRequest)(nil),  // 5: vasterline.v1.RemoveReplicaRequest
+	(*RemoveReplicaResponse)(nil), // 6: vasterline.v1.RemoveReplicaResponse
+	(*BackupRequest)(nil),         // 7: vasterline.v1.BackupRequest
+	(*BackupResponse)(nil),        // 8: vasterline.v1.BackupResponse
+	(*JoinToken)(nil),             // 9: vasterline.v1.JoinToken
+	(*ListJoinPopsRequest)(nil),   // 10: vasterline.v1.ListJoinPopsRequest
+	(*ListJoinPopsResponse)(nil),  // 11: vasterline.v1.ListJoinPopsResponse
+	(*JoinRequest)(nil),           // 12: vasterline.v1.JoinRequest
+	(*JoinResponse)(nil),          // 13: vasterline.v1.JoinResponse
+	nil,                           // 14: vasterline.v1.GetStatusResponse.ObjectCountsEntry
+	nil,                           // 15: vasterline.v1.JoinRequest.PopDelaysUsEntry
+	(*SoftwareGroup)(nil),         // 16: vasterline.v1.SoftwareGroup
+	(*Reference)(nil),             // 17: vasterline.v1.Reference
+	(*PopEndpoint)(nil),           // 18: vasterline.v1.PopEndpoint
+	(*Assignment)(nil),            // 19: vasterline.v1.Assignment
+	(*Pop)(nil),                   // 20: vasterline.v1.Pop
 }
 var file_vasterline_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: vasterline.v1.GetStatusResponse.replicas:type_name -> vasterline.v1.Replica
-	12, // 1: vasterline.v1.GetStatusResponse.object_counts:type_name -> vasterline.v1.GetStatusResponse.ObjectCountsEntry
-	14, // 2: vasterline.v1.GetStatusResponse.software:type_name -> vasterline.v1.SoftwareGroup
-	15, // 3: vasterline.v1.JoinToken.subject:type_name -> vasterline.v1.Reference
-	16, // 4: vasterline.v1.ListJoinPopsResponse.pops:type_name -> vasterline.v1.PopEndpoint
-	13, // 5: vasterline.v1.JoinRequest.pop_delays_us:type_name -> vasterline.v1.JoinRequest.PopDelaysUsEntry
+	14, // 1: vasterline.v1.GetStatusResponse.object_counts:type_name -> vasterline.v1.GetStatusResponse.ObjectCountsEntry
+	16, // 2: vasterline.v1.GetStatusResponse.software:type_name -> vasterline.v1.SoftwareGroup
+	17, // 3: vasterline.v1.JoinToken.subject:type_name -> vasterline.v1.Reference
+	18, // 4: vasterline.v1.ListJoinPopsResponse.pops:type_name -> vasterline.v1.PopEndpoint
+	15, // 5: vasterline.v1.JoinRequest.pop_delays_us:type_name -> vasterline.v1.JoinRequest.PopDelaysUsEntry
 	0,  // 6: vasterline.v1.JoinRequest.replica:type_name -> vasterline.v1.Replica
-	17, // 7: vasterline.v1.JoinResponse.assignment:type_name -> vasterline.v1.Assignment
+	19, // 7: vasterline.v1.JoinResponse.assignment:type_name -> vasterline.v1.Assignment
 	0,  // 8: vasterline.v1.JoinResponse.replicas:type_name -> vasterline.v1.Replica
-	18, // 9: vasterline.v1.JoinResponse.pop:type_name -> vasterline.v1.Pop
+	20, // 9: vasterline.v1.JoinResponse.pop:type_name -> vasterline.v1.Pop
 	1,  // 10: vasterline.v1.ClusterService.GetStatus:input_type -> vasterline.v1.GetStatusRequest
-	3,  // 11: vasterline.v1.ClusterService.RemoveReplica:input_type -> vasterline.v1.RemoveReplicaRequest
-	5,  // 12: vasterline.v1.ClusterService.Backup:input_type -> vasterline.v1.BackupRequest
-	8,  // 13: vasterline.v1.JoinService.ListJoinPops:input_type -> vasterline.v1.ListJoinPopsRequest
-	10, // 14: vasterline.v1.JoinService.Join:input_type -> vasterline.v1.JoinRequest
-	2,  // 15: vasterline.v1.ClusterService.GetStatus:output_type -> vasterline.v1.GetStatusResponse
-	4,  // 16: vasterline.v1.ClusterService.RemoveReplica:output_type -> vasterline.v1.RemoveReplicaResponse
-	6,  // 17: vasterline.v1.ClusterService.Backup:output_type -> vasterline.v1.BackupResponse
-	9,  // 18: vasterline.v1.JoinService.ListJoinPops:output_type -> vasterline.v1.ListJoinPopsResponse
-	11, // 19: vasterline.v1.JoinService.Join:output_type -> vasterline.v1.JoinResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
+	3,  // 11: vasterline.v1.ClusterService.ProbeReplicas:input_type -> vasterline.v1.ProbeReplicasRequest
+	5,  // 12: vasterline.v1.ClusterService.RemoveReplica:input_type -> vasterline.v1.RemoveReplicaRequest
+	7,  // 13: vasterline.v1.ClusterService.Backup:input_type -> vasterline.v1.BackupRequest
+	10, // 14: vasterline.v1.JoinService.ListJoinPops:input_type -> vasterline.v1.ListJoinPopsRequest
+	12, // 15: vasterline.v1.JoinService.Join:input_type -> vasterline.v1.JoinRequest
+	2,  // 16: vasterline.v1.ClusterService.GetStatus:output_type -> vasterline.v1.GetStatusResponse
+	4,  // 17: vasterline.v1.ClusterService.ProbeReplicas:output_type -> vasterline.v1.ProbeReplicasResponse
+	6,  // 18: vasterline.v1.ClusterService.RemoveReplica:output_type -> vasterline.v1.RemoveReplicaResponse
+	8,  // 19: vasterline.v1.ClusterService.Backup:output_type -> vasterline.v1.BackupResponse
+	11, // 20: vasterline.v1.JoinService.ListJoinPops:output_type -> vasterline.v1.ListJoinPopsResponse
+	13, // 21: vasterline.v1.JoinService.Join:output_type -> vasterline.v1.JoinResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -971,7 +1070,7 @@ func file_vasterline_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_v1_cluster_service_proto_rawDesc), len(file_vasterline_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -41,10 +42,27 @@ func (s *server) GetStatus(ctx context.Context, _ *connect.Request[vasterlinev1.
 	if status.IsServing() && state.IsRestorePending() {
 		response.State = "restoring"
 	}
+	for _, member := range status.Members {
+		if member.IsStalled {
+			response.StalledReplicas = append(response.StalledReplicas, member.Name)
+		}
+	}
 	for _, kind := range vasterlinev1.Kinds {
 		response.ObjectCounts[kind] = uint32(state.CountObjects(kind))
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (s *server) ProbeReplicas(ctx context.Context, _ *connect.Request[vasterlinev1.ProbeReplicasRequest]) (*connect.Response[vasterlinev1.ProbeReplicasResponse], error) {
+	if _, _, err := s.readState(ctx, operatorRoles); err != nil {
+		return nil, err
+	}
+	members, err := s.Store.ListUnreadyMembers(ctx)
+	response := &vasterlinev1.ProbeReplicasResponse{}
+	for _, member := range members {
+		response.UnreadyReplicas = append(response.UnreadyReplicas, member.Name)
+	}
+	return connect.NewResponse(response), err
 }
 
 func groupSoftware(nodes []*vasterlinev1.NodeSoftware) (groups []*vasterlinev1.SoftwareGroup) {
@@ -107,13 +125,29 @@ func (s *server) RemoveReplica(ctx context.Context, request *connect.Request[vas
 	if s.findMember(func(other store.Member) bool { return other.ID != member.ID && !other.IsLearner }).ID == 0 {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("replica %q is the last voter", member.Name))
 	}
+	// A duplicate of this request may remove the replica at any step.
+	if err := s.Store.CheckRemoval(ctx, member.ID); err != nil && s.findMemberByID(member.ID).ID != 0 {
+		return nil, err
+	}
 	result, err := s.proposeCommand(ctx, adminRoles, &statev1.Command{
 		RequestId: request.Msg.RequestId, ReplicaNodeId: member.ID, Request: &statev1.Command_RemoveReplica{RemoveReplica: request.Msg},
 	})
 	if err == nil && s.findMemberByID(result.NodeId).ID != 0 {
-		err = s.Store.RemoveMember(ctx, result.NodeId)
+		err = s.completeRemoval(ctx, result.NodeId)
 	}
 	return connect.NewResponse(&vasterlinev1.RemoveReplicaResponse{}), err
+}
+
+// completeRemoval follows the audit entry, so no failure of it is a refusal.
+func (s *server) completeRemoval(ctx context.Context, nodeID uint64) error {
+	err := s.Store.RemoveMember(ctx, nodeID)
+	if errors.Is(err, store.ErrInvalid) && s.findMemberByID(nodeID).ID == 0 {
+		return s.Store.ConfirmMembership(ctx)
+	}
+	if !errors.Is(err, store.ErrRefused) {
+		return err
+	}
+	return fmt.Errorf("%w: the removal is recorded but incomplete; repeat the request: %s", store.ErrUnknownOutcome, err.Error())
 }
 
 func (s *server) Backup(ctx context.Context, _ *connect.Request[vasterlinev1.BackupRequest], stream *connect.ServerStream[vasterlinev1.BackupResponse]) error {

@@ -161,8 +161,14 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 		var err error
 		r.Store, err = Open(Options{
 			ID: id, Directories: c.getDirectories(id), Machine: r.machine, Listener: c.openListener(id),
-			GetPeerID:            func(conn net.Conn) uint64 { return conn.(*testConn).from },
-			Dial:                 func(ctx context.Context, member Member) (net.Conn, error) { return c.dialReplica(ctx, id, member.ID) },
+			GetPeerID: func(conn net.Conn) uint64 { return conn.(*testConn).from },
+			Dial: func(ctx context.Context, member Member) (net.Conn, error) {
+				if addresses := c.getAddresses(member.ID); addresses != nil && !slices.Equal(addresses, member.Addresses) {
+					return nil, errors.New("no replica has this address")
+				}
+				return c.dialReplica(ctx, id, member.ID)
+			},
+			Addresses:            c.getAddresses(id),
 			Logger:               slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
 			HasAllHighWaterMarks: func() bool { return !c.options.hasPoP || r.getHighestHighWaterMark() != HighWaterMark{} },
 			OnLeadership: func(ctx context.Context, leadership Leadership) {

@@ -37,13 +37,15 @@ type hello struct {
 	Software   *vasterlinev1.Software `json:"software,omitempty"`
 	Summary    *logSummary            `json:"summary,omitempty"`
 	// IsUnconfirmedCopy qualifies frameHeader.IsRecovering.
-	IsUnconfirmedCopy bool `json:"is_unconfirmed_copy,omitempty"`
+	IsUnconfirmedCopy bool        `json:"is_unconfirmed_copy,omitempty"`
+	Addresses         []string    `json:"addresses,omitempty"`
+	ProbeReport       probeReport `json:"probe_report"`
 }
 
 func (s *Store) storeHello(members membership) {
 	s.hello.Store(&hello{
 		BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software,
-		IsUnconfirmedCopy: s.isUnconfirmedCopy(),
+		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport,
 	})
 }
 
@@ -66,6 +68,10 @@ type frame struct {
 type sender struct {
 	queue       chan frame
 	isConnected atomic.Bool
+	// finishedCount counts the frames that were written or dropped.
+	finishedCount atomic.Uint64
+	// enqueuedCount, and its value after the last call of resendLostEntries, belong to the event loop.
+	enqueuedCount, countAtResend uint64
 }
 
 func (c *sender) enqueueFrame(f frame) bool {
@@ -74,14 +80,16 @@ func (c *sender) enqueueFrame(f frame) bool {
 	}
 	select {
 	case c.queue <- f:
+		c.enqueuedCount++
 		return true
 	default:
 		return false
 	}
 }
 
-// startSender logs the first of consecutive failed dials at failureLevel.
-func (s *Store) startSender(ctx context.Context, member Member, failureLevel slog.Level) *sender {
+// startSender logs the first of consecutive failed dials at failureLevel. After a failed dial it tries
+// fallbackAddresses: a replica can register new addresses only once it receives frames at them.
+func (s *Store) startSender(ctx context.Context, member Member, failureLevel slog.Level, fallbackAddresses ...string) *sender {
 	c := &sender{queue: make(chan frame, sendQueueLength)}
 	s.workers.Go(func() {
 		for wasConnected := true; ; {
@@ -90,9 +98,12 @@ func (s *Store) startSender(ctx context.Context, member Member, failureLevel slo
 			if wasConnected && !hasConnected {
 				level = failureLevel
 			}
-			wasConnected = hasConnected
+			if wasConnected = hasConnected; !hasConnected && fallbackAddresses != nil {
+				member.Addresses, fallbackAddresses = fallbackAddresses, member.Addresses
+			}
 			for len(c.queue) > 0 {
 				<-c.queue
+				c.finishedCount.Add(1)
 			}
 			if ctxtime.Sleep(ctx, redialInterval) != nil {
 				return
@@ -129,6 +140,7 @@ func (s *Store) runSender(ctx context.Context, member Member, c *sender) error {
 			if err == nil && len(c.queue) == 0 {
 				err = writer.writer.Flush()
 			}
+			c.finishedCount.Add(1)
 			if err != nil {
 				return err
 			}

@@ -32,12 +32,14 @@ const (
 // half the timeout. Replicas know each other's positions, so they campaign in order of log completeness.
 // Only liveness depends on it.
 type election struct {
-	timerStart        time.Time
-	timerTerm         uint64
-	lastLeaderContact time.Time
-	lastLeaderTerm    uint64
-	hasYielded        bool      // the current pre-vote was abandoned for a better candidate's
-	shutdownDeadline  time.Time // zero until Run's context ends
+	timerStart         time.Time
+	timerTerm          uint64
+	lastLeaderContact  time.Time
+	lastLeaderTerm     uint64
+	hasYielded         bool      // the current pre-vote was abandoned for a better candidate's
+	shutdownDeadline   time.Time // zero until Run's context ends
+	commitProgress     progress
+	ineligibleDeadline time.Time // set when this replica, as the leader, could not commit
 
 	leadershipTerm uint64             // of the latest call of OnLeadership
 	endLeadership  context.CancelFunc // nil outside a leadership
@@ -108,7 +110,7 @@ func (s *Store) updateElectionTimer(sender *peer, message *raftpb.Message) {
 // isEligible reports whether this replica should become the leader if there is none.
 func (s *Store) isEligible() bool {
 	return s.isServing() && !s.isStopping() && s.canVote() && s.getMembership().isVoter(s.options.ID) &&
-		s.hasMajority(func(p *peer) bool { return !p.isDiverged })
+		time.Now().After(s.ineligibleDeadline) && s.hasMajority(func(p *peer) bool { return !p.isDiverged })
 }
 
 // isServing reports whether this replica has a leader or can expect one.

@@ -18,6 +18,7 @@ const (
 	entryMembership entryKind = 2 // a membership in JSON, with the Index of the one that it replaces
 	entryFence      entryKind = 3 // a fence in JSON
 	entryAdoption   entryKind = 4 // an adoption in JSON, a newline and a machine state
+	entryProbe      entryKind = 5 // no payload, and a Term of 0, so that earlier versions skip it
 )
 
 // entryHeader precedes the payload of a log entry.
@@ -78,6 +79,10 @@ func (c *clusterState) applyEntry(entry *raftpb.Entry) (effect, error) {
 		return e, nil
 	}
 	headerSize, err := binary.Decode(data, binary.BigEndian, &e.header)
+	if e.header.Kind == entryProbe {
+		e.outcome.result = position{LogTerm: entry.GetTerm(), LogIndex: entry.GetIndex()}
+		return e, err
+	}
 	if err != nil || e.header.Term != entry.GetTerm() {
 		return effect{}, err
 	}

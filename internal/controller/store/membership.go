@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,15 +26,19 @@ func newMembership(index uint64, members []Member) (membership, error) {
 	if m.countVoters() == 0 {
 		return m, newInvalidError("a cluster needs at least one voting replica")
 	}
-	if len(members) > maxMemberCount {
-		return m, newInvalidError("replica count %d exceeds the limit of %d", len(members), maxMemberCount)
-	}
 	for i, member := range m.Members {
 		if member.ID == raft.None || raft.IsLocalMsgTarget(member.ID) || m.findMember(member.ID) != i {
 			return m, newInvalidError("replica %q has the reserved or duplicate ID %d", member.Name, member.ID)
 		}
 	}
-	return m, nil
+	return m, checkMemberCount(len(members))
+}
+
+func checkMemberCount(count int) error {
+	if count > maxMemberCount {
+		return newInvalidError("replica count %d exceeds the limit of %d", count, maxMemberCount)
+	}
+	return nil
 }
 
 // findMember returns the index of a member, or -1.
@@ -87,6 +90,9 @@ func (s *Store) getMembership() membership { return s.hello.Load().Membership }
 // Members returns the members in ID order. After Barrier, the list includes every acknowledged change.
 func (s *Store) Members() []Member { return slices.Clone(s.getMembership().Members) }
 
+// CheckAddition returns the error with which AddMember would refuse a new replica, if any.
+func (s *Store) CheckAddition() error { return checkMemberCount(len(s.getMembership().Members) + 1) }
+
 // AddMember adds a replica as a learner, or updates the name and addresses of an existing one.
 // The new replica starts with an empty data directory, and the leader promotes it once it has caught up.
 func (s *Store) AddMember(ctx context.Context, member Member) error {
@@ -96,25 +102,6 @@ func (s *Store) AddMember(ctx context.Context, member Member) error {
 		}
 		return current.buildChange(raftpb.ConfChangeAddLearnerNode, member)
 	})
-}
-
-// RemoveMember removes a replica, unless the remaining voters would lack a reachable, intact majority.
-func (s *Store) RemoveMember(ctx context.Context, id uint64) error {
-	err := s.changeMembership(ctx, func(current membership) (*proposal, error) {
-		if current.findMember(id) < 0 {
-			return nil, newInvalidError("no replica has ID %d", id)
-		}
-		voterCount, intactCount := s.Status().countVoters(id)
-		if voterCount > 0 && intactCount <= voterCount/2 {
-			return nil, fmt.Errorf("%w: without replica %d, only %d of %d voters are reachable and intact",
-				ErrRefused, id, intactCount, voterCount)
-		}
-		return current.buildChange(raftpb.ConfChangeRemoveNode, Member{ID: id})
-	})
-	if errors.Is(err, ErrUnknownOutcome) && s.getMembership().findMember(id) < 0 {
-		return nil // A replica learns of its own removal from its peers, not from the log.
-	}
-	return err
 }
 
 func (s *Store) changeMembership(ctx context.Context, buildProposal func(membership) (*proposal, error)) error {

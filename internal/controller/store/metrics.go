@@ -65,7 +65,7 @@ func (s *Store) Collect(output chan<- prometheus.Metric) {
 	}
 	voterCount, intactCount := status.countVoters(0)
 	emitGauge("voters", "Voting replicas.", voterCount, nil)
-	emitGauge("intact_voters", "Voting replicas that are reachable and not recovering.", intactCount, nil)
+	emitGauge("intact_voters", "Voting replicas that are reachable, and neither recovering nor stalled.", intactCount, nil)
 	emitGauge("generation", "Restore generation.", uint64(status.Generation), nil)
 	emitGauge("term", "Raft term.", status.Term, nil)
 	emitGauge("commit_index", "Highest log index known to be committed.", status.CommitIndex, nil)

@@ -21,6 +21,14 @@ type testNetwork struct {
 	mutex     sync.Mutex
 	listeners map[uint64]*testListener
 	isCut     map[[2]uint64]bool
+	// addresses is set, by ID, for the replicas that can be dialed only at those.
+	addresses sync.Map
+}
+
+func (n *testNetwork) getAddresses(id uint64) []string {
+	value, _ := n.addresses.Load(id)
+	addresses, _ := value.([]string)
+	return addresses
 }
 
 // idleTimeout is how long a stream survives a partition.

@@ -28,12 +28,16 @@ type peer struct {
 	// bootTime is when bootID changed, and copyTime when frames last alternated between two processes.
 	bootTime, copyTime time.Time
 
+	// The next three fields are from the latest hello.
 	isUnconfirmedCopy bool
+	addresses         []string
+	probeReport       probeReport
 
 	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
 	lastContact time.Time
 	lastResend  time.Time
+	progress    progress
 	preVote     *raftpb.Message // the latest
 	preVoteTime time.Time
 	peerLog
@@ -93,7 +97,7 @@ func (s *Store) updatePeers(candidate membership) {
 	for id, member := range members {
 		p := s.peers[id]
 		if p == nil {
-			p = &peer{}
+			p = &peer{progress: progress{start: time.Now()}}
 			s.peers[id] = p
 		}
 		needsSenders := p.stopSenders == nil || !slices.Equal(p.member.Addresses, member.Addresses)
@@ -113,7 +117,9 @@ func (s *Store) restartSenders(p *peer) {
 	}
 	s.updateSummary(p)
 	ctx, cancel := context.WithCancel(s.lifetime)
-	p.control, p.bulk, p.stopSenders = s.startSender(ctx, p.member, slog.LevelWarn), s.startSender(ctx, p.member, slog.LevelDebug), cancel
+	p.stopSenders = cancel
+	p.control = s.startSender(ctx, p.member, slog.LevelWarn, p.addresses...)
+	p.bulk = s.startSender(ctx, p.member, slog.LevelDebug, p.addresses...)
 }
 
 // sendMessage delivers a message from Raft, which tolerates its loss.
@@ -125,7 +131,7 @@ func (s *Store) sendMessage(message *raftpb.Message) {
 	}
 	// The probe that follows a snapshot uses the same connection, so a queued snapshot counts as finished.
 	snapshotStatus := raft.SnapshotFinish
-	if p := s.peers[id]; p == nil || !s.sendFrame(p, message) {
+	if p := s.peers[id]; p == nil || s.followsLostEntries(p, message) || !s.sendFrame(p, message) {
 		snapshotStatus = raft.SnapshotFailure
 		s.node.ReportUnreachable(id)
 	}
@@ -150,13 +156,17 @@ func (s *Store) sendFrame(p *peer, message *raftpb.Message) bool {
 	if isBulkMessage(message) {
 		connection = p.bulk
 	}
-	return p.canSendMessage(message) && connection.enqueueFrame(frame{message: message, summary: p.sentSummary, header: frameHeader{
+	return p.canSendMessage(message) && connection.enqueueFrame(frame{message: message, summary: p.sentSummary, header: s.buildFrameHeader(p.member.ID)})
+}
+
+func (s *Store) buildFrameHeader(recipientID uint64) frameHeader {
+	return frameHeader{
 		Position:     s.position,
-		Record:       s.marker.Peers[p.member.ID],
+		Record:       s.marker.Peers[recipientID],
 		CommitIndex:  s.node.BasicStatus().GetCommit(),
 		IsRecovering: s.isRecovering(),
 		IsEligible:   s.isEligible(),
-	}})
+	}
 }
 
 func (s *Store) receiveHello(id uint64, received *hello) {
@@ -167,6 +177,10 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 	p := s.peers[id]
 	if p == nil {
 		return
+	}
+	p.addresses, p.probeReport = received.Addresses, received.ProbeReport
+	if p.bootID == 0 && p.addresses != nil && !slices.Equal(p.addresses, p.member.Addresses) {
+		s.restartSenders(p)
 	}
 	if p.bootID != 0 && p.bootID != received.BootID {
 		s.restartSenders(p) // Connections to the previous process would fail only after a timeout.

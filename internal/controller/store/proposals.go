@@ -76,7 +76,13 @@ func (s *Store) submitProposals() {
 	s.queued = nil
 }
 
-func (p *proposal) encodeEntry() []byte { return append(appendFixed(nil, &p.header), p.payload...) }
+func (p *proposal) encodeEntry() []byte {
+	header := p.header
+	if header.Kind == entryProbe {
+		header.Term = 0
+	}
+	return append(appendFixed(nil, &header), p.payload...)
+}
 
 func (s *Store) buildProposalMessage(batch ...*proposal) *raftpb.Message {
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(s.options.ID)}

@@ -117,6 +117,9 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 		} else if entry.GetType() == raftpb.EntryConfChange {
 			s.node.ApplyConfChange(&raftpb.ConfChange{}) // Raft expects this call for a canceled change.
 		}
+		if effects[i].header.Kind == entryProbe {
+			s.lastProbe = effects[i].outcome.result.(position)
+		}
 		if effects[i].adopted != nil && s.state == StateLeader {
 			s.advanceTerm(entry.GetTerm() + 1) // The fence ended this term's leadership, and none begins twice.
 		}

@@ -157,6 +157,9 @@ func (s *Store) getMatchIndex(p *peer) (matchIndex uint64) {
 // resendLostEntries sends a follower what it acknowledged and then lost, which Raft never resends within
 // a term. To the follower, the message is an ordinary delayed duplicate.
 func (s *Store) resendLostEntries(p *peer) {
+	if p.bulk.finishedCount.Load() < p.bulk.countAtResend {
+		p.lastResend = time.Now() // The interval starts at the end of the transfer.
+	}
 	commitIndex, matchIndex := p.header.CommitIndex, s.getMatchIndex(p)
 	if commitIndex >= matchIndex || time.Since(p.lastResend) < retryInterval {
 		return
@@ -172,4 +175,10 @@ func (s *Store) resendLostEntries(p *peer) {
 		message.Type = raftpb.MsgSnap.Enum()
 	}
 	s.sendFrame(p, message)
+	p.bulk.countAtResend = p.bulk.enqueuedCount
+}
+
+// followsLostEntries reports whether p would reject an append until resendLostEntries has filled the gap before it.
+func (s *Store) followsLostEntries(p *peer, message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && p.header.IsRecovering && p.header.Position.LogIndex < s.getMatchIndex(p)
 }

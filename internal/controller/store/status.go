@@ -19,24 +19,28 @@ func (s *Store) publishStatus() {
 	for _, member := range s.getMembership().Members {
 		p := s.peers[member.ID]
 		if member.ID == s.options.ID {
-			p = &peer{software: s.options.Software, lastContact: time.Now(), header: frameHeader{Position: s.position, IsRecovering: s.isRecovering()}}
+			p = &peer{
+				software: s.options.Software, lastContact: time.Now(), progress: progress{start: time.Now()},
+				header: s.buildFrameHeader(member.ID), probeReport: s.probeReport,
+			}
 		} else if p == nil {
 			p = &peer{}
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Member: member, IsReachable: p.isReachable(), IsRecovering: p.header.IsRecovering, IsCopied: time.Since(p.copyTime) < contactTimeout,
 			LastIndex: p.header.Position.LogIndex, LastContact: p.lastContact, Software: p.software,
+			IsStalled: p.isStalled() || member.ID == s.options.ID && s.isDiskStalled(), header: p.header, probeReport: p.probeReport,
 		})
 	}
 	s.status.Store(status)
 }
 
-// countVoters counts the voters other than excludedID, and those of them that are reachable and not recovering.
+// countVoters counts the voters other than excludedID, and those of them that are reachable, and neither recovering nor stalled.
 func (s Status) countVoters(excludedID uint64) (voterCount, intactCount uint64) {
 	for _, member := range s.Members {
 		if member.ID != excludedID && !member.IsLearner {
 			voterCount++
-			if member.IsReachable && !member.IsRecovering {
+			if member.IsReachable && !member.IsRecovering && !member.IsStalled {
 				intactCount++
 			}
 		}

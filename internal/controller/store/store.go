@@ -62,6 +62,9 @@ type Store struct {
 	uncompactedSize, snapshotSize int
 	compactionSize                int
 
+	lastProbe   position
+	probeReport probeReport
+
 	verification
 	election
 	requests
@@ -80,7 +83,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, bootID: rand.Uint64() | 1, disk: disk, marker: stored, metrics: newMetrics(),
 		events: make(chan func(), 1024), peers: map[uint64]*peer{}, compactionSize: defaultCompactionSize,
-		state: StateStopped, requests: requests{submitted: map[uint64]*proposal{}},
+		state: StateStopped, requests: requests{submitted: map[uint64]*proposal{}}, probeReport: probeReport{},
 	}
 	if err := s.loadState(); err != nil {
 		disk.close()
@@ -205,6 +208,8 @@ func (s *Store) runEventLoop(machineTasks chan<- func()) {
 func (s *Store) handleTick(tickCount int) {
 	s.tickElection()
 	s.tickDivergence()
+	s.tickProgress()
+	s.updateProbeReport()
 	s.expireRequests()
 	if tickCount%heartbeatTicks == 0 {
 		s.sendPeriodicFrames()

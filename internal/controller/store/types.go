@@ -81,13 +81,15 @@ type HighWaterMark struct {
 	Revision   uint64 `json:"revision"`
 }
 
-// Options configures a replica. Software, OnLeadership and HasAllHighWaterMarks are optional.
+// Options configures a replica. Software, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
 	Machine     StateMachine
 	// Software is reported to the other replicas.
 	Software *vasterlinev1.Software
+	// Addresses are this replica's current ones. Peers dial them when those of its Member do not answer.
+	Addresses []string
 	// Listener accepts connections from other replicas. Run closes it.
 	Listener net.Listener
 	// GetPeerID returns the authenticated replica ID of an accepted connection, or 0 to reject it.
@@ -136,8 +138,12 @@ type MemberStatus struct {
 	Member
 	IsReachable  bool
 	IsRecovering bool
+	IsStalled    bool // a reachable voter that does not store new entries, or cannot serve
 	IsCopied     bool // two processes run as this member
 	LastIndex    uint64
 	LastContact  time.Time              // zero if none since this replica started
 	Software     *vasterlinev1.Software // nil if the member has reported none
+
+	header      frameHeader
+	probeReport probeReport
 }

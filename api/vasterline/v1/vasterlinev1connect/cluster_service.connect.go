@@ -38,6 +38,9 @@ const (
 	// ClusterServiceGetStatusProcedure is the fully-qualified name of the ClusterService's GetStatus
 	// RPC.
 	ClusterServiceGetStatusProcedure = "/vasterline.v1.ClusterService/GetStatus"
+	// ClusterServiceProbeReplicasProcedure is the fully-qualified name of the ClusterService's
+	// ProbeReplicas RPC.
+	ClusterServiceProbeReplicasProcedure = "/vasterline.v1.ClusterService/ProbeReplicas"
 	// ClusterServiceRemoveReplicaProcedure is the fully-qualified name of the ClusterService's
 	// RemoveReplica RPC.
 	ClusterServiceRemoveReplicaProcedure = "/vasterline.v1.ClusterService/RemoveReplica"
@@ -54,6 +57,8 @@ const (
 type ClusterServiceClient interface {
 	// GetStatus returns the answering replica's view. It works without a majority, and may be stale.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// ProbeReplicas appends a log entry without effect, and waits up to 2 s for every replica to store it.
+	ProbeReplicas(context.Context, *connect.Request[v1.ProbeReplicasRequest]) (*connect.Response[v1.ProbeReplicasResponse], error)
 	RemoveReplica(context.Context, *connect.Request[v1.RemoveReplicaRequest]) (*connect.Response[v1.RemoveReplicaResponse], error)
 	// Backup streams a file that holds the CA key and every write acknowledged before the call.
 	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupResponse], error)
@@ -76,6 +81,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		probeReplicas: connect.NewClient[v1.ProbeReplicasRequest, v1.ProbeReplicasResponse](
+			httpClient,
+			baseURL+ClusterServiceProbeReplicasProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ProbeReplicas")),
+			connect.WithClientOptions(opts...),
+		),
 		removeReplica: connect.NewClient[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse](
 			httpClient,
 			baseURL+ClusterServiceRemoveReplicaProcedure,
@@ -94,6 +105,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	probeReplicas *connect.Client[v1.ProbeReplicasRequest, v1.ProbeReplicasResponse]
 	removeReplica *connect.Client[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse]
 	backup        *connect.Client[v1.BackupRequest, v1.BackupResponse]
 }
@@ -101,6 +113,11 @@ type clusterServiceClient struct {
 // GetStatus calls vasterline.v1.ClusterService.GetStatus.
 func (c *clusterServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
+}
+
+// ProbeReplicas calls vasterline.v1.ClusterService.ProbeReplicas.
+func (c *clusterServiceClient) ProbeReplicas(ctx context.Context, req *connect.Request[v1.ProbeReplicasRequest]) (*connect.Response[v1.ProbeReplicasResponse], error) {
+	return c.probeReplicas.CallUnary(ctx, req)
 }
 
 // RemoveReplica calls vasterline.v1.ClusterService.RemoveReplica.
@@ -117,6 +134,8 @@ func (c *clusterServiceClient) Backup(ctx context.Context, req *connect.Request[
 type ClusterServiceHandler interface {
 	// GetStatus returns the answering replica's view. It works without a majority, and may be stale.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// ProbeReplicas appends a log entry without effect, and waits up to 2 s for every replica to store it.
+	ProbeReplicas(context.Context, *connect.Request[v1.ProbeReplicasRequest]) (*connect.Response[v1.ProbeReplicasResponse], error)
 	RemoveReplica(context.Context, *connect.Request[v1.RemoveReplicaRequest]) (*connect.Response[v1.RemoveReplicaResponse], error)
 	// Backup streams a file that holds the CA key and every write acknowledged before the call.
 	Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupResponse]) error
@@ -135,6 +154,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceProbeReplicasHandler := connect.NewUnaryHandler(
+		ClusterServiceProbeReplicasProcedure,
+		svc.ProbeReplicas,
+		connect.WithSchema(clusterServiceMethods.ByName("ProbeReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceRemoveReplicaHandler := connect.NewUnaryHandler(
 		ClusterServiceRemoveReplicaProcedure,
 		svc.RemoveReplica,
@@ -151,6 +176,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
 			clusterServiceGetStatusHandler.ServeHTTP(w, r)
+		case ClusterServiceProbeReplicasProcedure:
+			clusterServiceProbeReplicasHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveReplicaProcedure:
 			clusterServiceRemoveReplicaHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
@@ -166,6 +193,10 @@ type UnimplementedClusterServiceHandler struct{}
 
 func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("vasterline.v1.ClusterService.GetStatus is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ProbeReplicas(context.Context, *connect.Request[v1.ProbeReplicasRequest]) (*connect.Response[v1.ProbeReplicasResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("vasterline.v1.ClusterService.ProbeReplicas is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) RemoveReplica(context.Context, *connect.Request[v1.RemoveReplicaRequest]) (*connect.Response[v1.RemoveReplicaResponse], error) {
