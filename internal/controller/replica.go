@@ -135,8 +135,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// IsReady reports whether the replica can serve reads and writes.
-func (r *Replica) IsReady() bool { return r.store.Status().IsServing() }
+// IsReady reports whether the replica can serve reads and writes and, if it leads, computes routes.
+func (r *Replica) IsReady() bool {
+	return r.store.Status().IsServing() && !r.Monitor.IsPlannerStalled()
+}
 
 // runLeader runs for one period of leadership.
 func (r *Replica) runLeader(ctx context.Context, leadership store.Leadership) {

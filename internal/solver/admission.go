@@ -71,7 +71,7 @@ func (s *solution) placeLatencyExcess() {
 
 // addExcess places what fits under utilization, in whole flows.
 func (s *searcher) addExcess(p *placement, utilization float64) {
-	for p.isUnsatisfied() {
+	for step := 0; step < maxPlacementSteps && p.isUnsatisfied(); step++ {
 		q := p.newQuery(min(p.flowBps, p.demandBps-p.placedBps), utilization)
 		q.costLimit = p.shortestCost.getNextMultiple(drainedCost)
 		list, _ := s.findRoute(&q)

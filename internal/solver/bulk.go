@@ -173,14 +173,14 @@ func (b *bulkPlacer) tryRoundingToFlows(p *placement) bool {
 		b.allocate(p, index, -p.computeFraction(a.rateBps))
 	}
 	// The released fractions often sum to exactly one flow, so both tests below have some slack.
-	for p.hasUnplacedFlows() {
+	for step := 0; p.hasUnplacedFlows(); step++ {
 		index := slices.IndexFunc(p.allocations, func(a allocation) bool {
 			return a.savedBps > 0 && b.routeSpareBps(&a.list, restoreUtilization) >= p.flowBps
 		})
 		if index < 0 {
 			index = p.ensureAllocation(b.findWideRoute(&filling{placement: p, allowsTransit: true}, 0.999*p.flowBps))
 		}
-		if index < 0 {
+		if index < 0 || step == maxPlacementSteps {
 			b.undoChanges(p)
 			return false
 		}

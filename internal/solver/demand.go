@@ -53,6 +53,10 @@ type allocation struct {
 // maxRoutes bounds the size of an entry.
 const maxRoutes = 128
 
+// maxPlacementSteps bounds each loop that adds routes to a demand. A step that makes progress fills a route or
+// completes the demand, so only a cycle of steps that differ by rounding reaches it.
+const maxPlacementSteps = 2 * maxRoutes
+
 // newPlacement starts with those routes of previous, which may be nil, that are still usable.
 func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *route.Entry) placement {
 	flowCount := max(demand.FlowCount, 1)

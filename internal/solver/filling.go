@@ -113,11 +113,11 @@ func (b *bulkPlacer) restoreAllocations(f *filling, targetBps float64) {
 // growPlacement raises f to targetBps if it can. It fills one route before it opens the next, so
 // that few demands are split.
 func (b *bulkPlacer) growPlacement(f *filling, targetBps float64) {
-	for !f.isExhausted && f.isBelow(targetBps) {
+	for step := 1; !f.isExhausted && f.isBelow(targetBps); step++ {
 		if len(f.allocations) > 0 && f.allowsRoute(f.currentIndex) {
 			b.growAllocation(f, f.currentIndex, targetBps)
 		}
-		f.isExhausted = f.isBelow(targetBps) && !b.openRoute(f)
+		f.isExhausted = f.isBelow(targetBps) && (step == maxPlacementSteps || !b.openRoute(f))
 	}
 	for index := 0; index < len(f.allocations) && f.isBelow(targetBps); index++ {
 		if !f.allocations[index].isUnused() {

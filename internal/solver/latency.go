@@ -100,7 +100,7 @@ func (s *searcher) placeFlows(class Class, placements []*placement, keepUtilizat
 
 // addFlows places the unplaced flows of p on routes that are clearly better than currentCost.
 func (s *searcher) addFlows(class Class, p *placement, utilization float64, currentCost cost) {
-	for p.hasUnplacedFlows() {
+	for step := 0; step < maxPlacementSteps && p.hasUnplacedFlows(); step++ {
 		q := p.newQuery(p.flowBps, utilization)
 		q.costLimit = min(q.costLimit, currentCost)
 		list, bestCost := s.findRoute(&q)

@@ -42,6 +42,8 @@ type Observation struct {
 	Faults     []Fault
 	Health     *vasterlinev1.NetworkHealth
 
+	// plannedAt is the time of the first observation of Plan.
+	plannedAt time.Time
 	// popStates is parallel to PoPs.
 	popStates []vasterlinev1.PopStatus_State
 	// rootFaults holds the current and recent faults that can explain others.
@@ -61,9 +63,6 @@ func (m *Monitor) TakeSiteReports(report *controlv1.Report) {
 	}
 	report.Sites = nil
 }
-
-// GetObservation returns nil unless the replica leads and has a plan.
-func (m *Monitor) GetObservation() *Observation { return m.latest.Load() }
 
 // Run observes for one leadership term, until ctx ends, and passes each observation to handle.
 func (m *Monitor) Run(ctx context.Context, p *planner.Planner, getConfig func() Config, handle func(*Observation)) {
@@ -108,7 +107,10 @@ type observer struct {
 }
 
 func (o *observer) observeNetwork(now time.Time, snapshot *planner.Snapshot, config Config, received map[attachmentKey]Attachment) *Observation {
-	current := &Observation{Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}}
+	current := &Observation{Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}, plannedAt: now}
+	if o.previous != nil && o.previous.Plan == snapshot.Plan {
+		current.plannedAt = o.previous.plannedAt
+	}
 	for index := range snapshot.PoPs {
 		current.popStates = append(current.popStates, snapshot.GetPoPState(index))
 	}
