@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"vasterline.dev/vasterline/internal/logqueue"
 )
 
 // exitError is an error with an exit code other than the default, 1.
@@ -31,7 +33,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "vasterline:", escapeUnprintable(err.Error()))
+	errorOutput := logqueue.NewWriter(stderr) // A failed node must exit even if its log is blocked.
+	defer errorOutput.Close()
+	fmt.Fprintln(errorOutput, "vasterline:", escapeUnprintable(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}

@@ -19,10 +19,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vasterline.dev/vasterline/internal/freebind"
+	"vasterline.dev/vasterline/internal/logqueue"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
 
-const httpTimeout = 10 * time.Second
+const (
+	httpTimeout = 10 * time.Second
+	// shutdownTimeout lets a signal or a failure end the process even if one of its components is stuck.
+	shutdownTimeout = 8 * time.Second
+)
 
 // node is the main component of a daemon.
 type node interface {
@@ -69,8 +74,13 @@ func runProcess(config nodeconfig.Common, logOutput io.Writer, start func(*proce
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	p := &process{config: config, logger: newLogger(config, logOutput), registry: prometheus.NewRegistry(), siteRegistry: prometheus.NewRegistry()}
+	logQueue := logqueue.NewWriter(logOutput)
+	defer logQueue.Close()
+	p := &process{config: config, logger: newLogger(config, logQueue), registry: prometheus.NewRegistry(), siteRegistry: prometheus.NewRegistry()}
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "vasterline_log_records_dropped_total", Help: "Log records that were lost because standard error was blocked or failed.",
+	}, func() float64 { return float64(logQueue.CountDroppedRecords()) }))
 	return start(p)
 }
 
@@ -107,10 +117,23 @@ func (p *process) runNode(ctx context.Context, n node, tasks ...func(context.Con
 			return nil
 		})
 	}
-	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
+	if err := waitForShutdown(groupCtx, group); !errors.Is(err, ctx.Err()) {
 		return err
 	}
 	return nil
+}
+
+// waitForShutdown returns the result of group, or an error shutdownTimeout after ctx has ended.
+func waitForShutdown(ctx context.Context, group *errgroup.Group) error {
+	result := make(chan error, 1)
+	go func() { result <- group.Wait() }()
+	<-ctx.Done() // Wait also ends it.
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("the node has not stopped %s after: %s", shutdownTimeout, context.Cause(ctx).Error())
+	}
 }
 
 func newMonitoringHandler(registry, siteRegistry *prometheus.Registry, isReady func() bool) http.Handler {
