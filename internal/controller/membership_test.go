@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"fmt"
+	"net"
 	"sync"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/controllertest"
+	"vasterline.dev/vasterline/internal/pki"
 )
 
 func countAuditedReplicaChanges(t *testing.T, admin *client.Client, action string) (count int) {
@@ -49,4 +52,35 @@ func TestConcurrentDuplicatesOfARemovalSucceed(t *testing.T) {
 	}
 	calls.Wait()
 	assert.Equal(t, 1, countAuditedReplicaChanges(t, admin, "delete"))
+}
+
+func TestRefusedReplicaJoinKeepsItsToken(t *testing.T) {
+	t.Parallel()
+	const maxReplicaCount = 9
+	cluster := controllertest.StartCluster(t, 1)
+	admin := cluster.NewClient()
+	joinReplica := func(token *vasterlinev1.JoinToken) error {
+		_, publicKey, err := pki.GenerateKey()
+		require.NoError(t, err)
+		// The replica never starts, and this socket absorbs the leader's dials.
+		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		address := socket.LocalAddr().String()
+		_, err = client.Join(t.Context(), token, &vasterlinev1.JoinRequest{
+			TlsPublicKey: publicKey, Replica: &vasterlinev1.Replica{ApiAddress: address, Addresses: []string{address}},
+		})
+		return err
+	}
+	for index := 1; index < maxReplicaCount; index++ {
+		require.NoError(t, joinReplica(cluster.CreateJoinToken(vasterlinev1.KindReplica, fmt.Sprint("c", index))))
+	}
+	token, expectedCount := cluster.CreateJoinToken(vasterlinev1.KindReplica, "surplus"), countAuditedReplicaChanges(t, admin, "create")
+	require.ErrorContains(t, joinReplica(token), "exceeds the limit of 9")
+	assert.Equal(t, expectedCount, countAuditedReplicaChanges(t, admin, "create"))
+
+	_, err := client.Call(t.Context(), admin.Cluster.RemoveReplica, &vasterlinev1.RemoveReplicaRequest{Name: "c1"})
+	require.NoError(t, err)
+	require.NoError(t, joinReplica(token))
+	assert.Equal(t, expectedCount+1, countAuditedReplicaChanges(t, admin, "create"))
 }

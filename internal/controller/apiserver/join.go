@@ -42,6 +42,12 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 			return nil, err
 		}
 		command.ReplicaNodeId = s.findMemberByName(name).ID
+		// Without a valid token, the command is a repetition or fails on its own.
+		if _, _, err := s.authorizeLocally(ctx, joinRoles); err == nil && command.ReplicaNodeId == 0 {
+			if err := s.Store.CheckAddition(); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if kind == vasterlinev1.KindSite {
 		if err := s.requireJoinedPop(ctx, name); err != nil {
