@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -41,6 +42,38 @@ func TestOverwrittenEntriesAreNotReportedAsCommitted(t *testing.T) {
 				time.Sleep(time.Second)
 				c.requireValues(c.ids, "a", "b")
 			})
+		})
+	}
+}
+
+// Version 0.2.0 could log such a fence in an intact cluster.
+func TestSalvageAndRestoreEndAMistakenFence(t *testing.T) {
+	for source := uint64(1); source <= 3; source++ {
+		runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+			leader, followers := c.waitForLeader()
+			c.killReplicas(followers[0])
+			c.writeValues(leader, "a", "b")
+			payload := fmt.Appendf(nil, `{"generation":0,"term":0,"revision":0,"replica":"replica-%d","base_index":4}`, followers[0])
+			_, err := c.getReplica(leader).proposeEntry(t.Context(), &proposal{kind: entryFence, payload: payload})
+			require.ErrorIs(t, err, ErrFenced)
+			c.killReplicas(c.ids...)
+			c.startReplicas(c.ids...)
+			for _, id := range c.ids {
+				c.waitForState(id, StateFenced)
+			}
+
+			c.killReplicas(c.ids...)
+			var backup bytes.Buffer
+			require.ErrorIs(t, WriteOfflineBackup(c.getDirectories(source), &listMachine{}, &backup), ErrIncompleteBackup)
+			c.restoreReplica(source, backup.Bytes())
+			for _, id := range c.ids {
+				if id != source {
+					c.eraseDirectories(c.getDirectories(id).Data, c.getDirectories(id).Credentials)
+					c.joinReplica(source, id)
+				}
+			}
+			c.writeValues(leader, "c")
+			c.requireValues(c.ids, "a", "b", "c")
 		})
 	}
 }
