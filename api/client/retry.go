@@ -50,6 +50,11 @@ func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
 	if err != nil && !connected.Load() {
 		return nil, fmt.Errorf("%w to %s: %w", errNotSent, request.URL.Host, err)
 	}
+	// Connect would report this like a broken connection, and the call would be repeated until its deadline.
+	if err == nil && response.StatusCode == http.StatusNotFound {
+		response.Body.Close()
+		return nil, connect.NewWireError(connect.CodeUnimplemented, fmt.Errorf("replica %s lacks the procedure %s", request.URL.Host, request.URL.Path))
+	}
 	if err == nil && slices.Contains(response.Header.Values(EndpointsHeader), request.URL.Host) {
 		p.replicaEndpoints.Store(response.Header.Values(EndpointsHeader))
 	}
