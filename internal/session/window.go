@@ -1,12 +1,14 @@
 package session
 
+import "slices"
+
 const (
 	minWindowWords = 4
 	// maxWindowWords covers 4 million counters: over 1 s at the peak rate of one sequence space.
 	maxWindowWords = 1 << 16
 )
 
-// Window rejects repeated counters. It grows with the span of the counters that it has seen, so
+// Window rejects repeated counters. Counters start at 0, and it grows to cover all up to the highest, so
 // an idle sequence space costs 32 bytes and a busy one tolerates a second of reordering. The zero value is
 // empty. It is not safe for concurrent use.
 type Window struct {
@@ -23,7 +25,9 @@ type Window struct {
 func (w *Window) Accept(counter uint64) (missingCount int, isFresh bool) {
 	switch {
 	case w.words == nil:
-		w.words, w.first, w.highest = make([]uint64, minWindowWords), counter, counter
+		w.words, w.first = make([]uint64, minWindowWords), counter
+		w.advance(counter) // The first counter to arrive may have overtaken all lower ones.
+		w.highest = counter
 	case counter > w.highest:
 		missingCount = int(counter - w.highest - 1)
 		if counter/64 != w.highest/64 {
@@ -50,23 +54,10 @@ func (w *Window) getWord(index uint64) *uint64 { return &w.words[index&uint64(le
 
 func (w *Window) advance(counter uint64) {
 	*w.getWord(w.highest / 64), w.newestWord = w.newestWord, 0
-	for len(w.words) < maxWindowWords && counter/64-w.first/64 >= uint64(len(w.words)) {
-		w.doubleSize()
+	for len(w.words) < maxWindowWords && counter/64 >= uint64(len(w.words)) {
+		w.words = slices.Concat(w.words, make([]uint64, len(w.words))) // The ring wraps only at its full size.
 	}
 	for offset := range min(counter/64-w.highest/64, uint64(len(w.words))) {
 		*w.getWord(counter/64 - offset) = 0
-	}
-}
-
-func (w *Window) doubleSize() {
-	previous := *w
-	w.words = make([]uint64, 2*len(previous.words))
-	for age := range uint64(len(w.words)) {
-		index := w.highest/64 - age
-		if age < uint64(len(previous.words)) {
-			*w.getWord(index) = *previous.getWord(index)
-		} else {
-			*w.getWord(index) = ^uint64(0) // These had already left the window.
-		}
 	}
 }

@@ -28,6 +28,19 @@ func TestWindowMatchesASet(t *testing.T) {
 	assert.Len(t, window.words, maxWindowWords)
 }
 
+func TestWindowAcceptsCountersThatTheFirstOneOvertook(t *testing.T) {
+	const lag = 1200
+	var window Window
+	for counter := range uint64(lag) {
+		for _, received := range []uint64{counter + lag, counter} {
+			_, isFresh := window.Accept(received)
+			require.True(t, isFresh, "counter %d", received)
+			_, isFresh = window.Accept(received)
+			require.False(t, isFresh, "repeated counter %d", received)
+		}
+	}
+}
+
 func TestWindowRejectsWhatHasLeftIt(t *testing.T) {
 	var window Window
 	for _, step := range []struct {
