@@ -149,6 +149,8 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 	errs := []error{
 		s.setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		s.setOption(unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
+		// The kernel caches a path MTU from ICMP for 10 minutes, and would fragment the size probes for as long.
+		s.setOption(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
 	}
 	if reusePort {
 		errs = append(errs, s.setOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
@@ -165,7 +167,7 @@ func (s *Socket) configure(options Options, reusePort bool) error {
 	level, packetInfo := unix.SOL_IP, unix.IP_PKTINFO
 	if s.isIPv6() {
 		level, packetInfo = unix.SOL_IPV6, unix.IPV6_RECVPKTINFO
-		errs = append(errs, s.setOption(level, unix.IPV6_V6ONLY, 0))
+		errs = append(errs, s.setOption(level, unix.IPV6_V6ONLY, 0), s.setOption(level, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_OMIT))
 	}
 	if options.PacketInfo {
 		errs = append(errs, s.setOption(level, packetInfo, 1))
