@@ -25,6 +25,7 @@ const (
 	NoSession
 	SendFailed
 	ReceiveOverflow
+	Incomplete
 
 	MalformedPacket
 	TooBig
@@ -58,6 +59,7 @@ var reasonNames = [None]string{
 	NoSession:          "no_session",
 	SendFailed:         "send_failed",
 	ReceiveOverflow:    "receive_overflow",
+	Incomplete:         "incomplete",
 	MalformedPacket:    "malformed_packet",
 	TooBig:             "too_big",
 	SpoofedSource:      "spoofed_source",

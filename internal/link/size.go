@@ -124,9 +124,9 @@ func (l *Link) admitSizeProbe(now time.Duration, state *sizeDetector) bool {
 
 // needsSmallDatagrams is also true for a sibling of a path that may be MTU-limited, unless it has passed a
 // test since, and recently. Traffic that leaves that path would otherwise be lost on each of the others in turn.
-// A path that is down may still deliver one way, and cannot be tested.
+// A path that is down may still deliver one way, and cannot be tested. No path gets full-size datagrams before its first test.
 func (l *Link) needsSmallDatagrams(now time.Duration, p *path) bool {
-	return !p.isAlive() || p.size.mayBeMTULimited() || slices.ContainsFunc(l.paths, func(sibling *path) bool {
+	return !p.isAlive() || p.size.passedAt == 0 || p.size.mayBeMTULimited() || slices.ContainsFunc(l.paths, func(sibling *path) bool {
 		return sibling.size.mayBeMTULimited() && p.size.passedAt < max(sibling.size.firstMissAt, now-relatedProbeInterval)
 	})
 }

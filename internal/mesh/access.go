@@ -5,9 +5,6 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// expeditedDSCP is EF. The other classes share a sequence space, which different marks would reorder.
-const expeditedDSCP = 46
-
 // TagPacket must precede the first copy of a packet that gets several. It keeps a tag that packet has.
 func (w *Worker) TagPacket(packet *wire.Packet) { w.sequencer.TagPacket(packet) }
 
@@ -76,7 +73,7 @@ func selectOtherProvider(selection link.Selection, avoided wire.ProviderID) wire
 func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket, mayMark bool) {
 	hop := Hop{Peer: peer, Provider: provider, IsExpedited: record.Treatment&wire.TreatmentExpedited != 0, IsTraffic: true}
 	if hop.IsExpedited && mayMark {
-		hop.DSCP = expeditedDSCP
+		hop.DSCP = w.selectDSCP(hop)
 	}
 	if w.shapePacket(hop, record) {
 		record.Encode(w.BeginRecord(hop, wire.RecordPacket, record.Size()))

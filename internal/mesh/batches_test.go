@@ -123,7 +123,7 @@ func FuzzRecordsSurviveSplitting(f *testing.F) {
 		}
 		parts := splitGSOBatches(random, sender.sent)
 		if reorders {
-			for window := range slices.Chunk(parts, maxPendingParts/2) {
+			for window := range slices.Chunk(parts, maxAccessPartCount/2) {
 				random.Shuffle(len(window), func(i, j int) { window[i], window[j] = window[j], window[i] })
 			}
 		}

@@ -13,7 +13,12 @@ func (w *Worker) AdmitControl(recipient *Peer, priority scheduler.Priority) bool
 	return w.node.Monitor.Scheduler.Admit(w.now, recipient.link.Account(), scheduler.Request{Priority: priority, DatagramCount: 1})
 }
 
-// countReply is for the one datagram that answers a larger one outside a session.
+// AdmitTenantControl is AdmitControl for scheduler.Tenant.
+func (w *Worker) AdmitTenantControl(recipient *Peer, usage *scheduler.TenantUsage) bool {
+	return w.node.Monitor.Scheduler.AdmitForTenant(w.now, recipient.link.Account(), usage)
+}
+
+// countReply is for the one datagram that answers a larger one outside a session, and for a wire.MarkTest.
 func (n *Node) countReply() {
 	n.Monitor.Scheduler.Admit(0, nil, scheduler.Request{Priority: scheduler.Periodic, DatagramCount: 1})
 }
@@ -37,8 +42,13 @@ func (w *Worker) recordQueueingDelay(messages []udpio.Message) {
 // refuses it, the record is lost, as it could be on the way.
 func (w *Worker) SendControl(peer *Peer, recordType wire.RecordType, value []byte) {
 	if w.AdmitControl(peer, getRecordPriority(recordType, value)) {
-		w.SendRecord(Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsExpedited: true}, recordType, value)
+		w.SendAdmittedControl(peer, recordType, value)
 	}
+}
+
+// SendAdmittedControl is SendControl for a record that the scheduler has already admitted.
+func (w *Worker) SendAdmittedControl(peer *Peer, recordType wire.RecordType, value []byte) {
+	w.SendRecord(Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsExpedited: true}, recordType, value)
 }
 
 func getRecordPriority(recordType wire.RecordType, value []byte) scheduler.Priority {

@@ -99,6 +99,7 @@ type Peer struct {
 	nextKeyID     uint8
 	isRemoved     bool
 	rateEstimator shaper.Estimator
+	markDetector  markDetector
 	// sendKbps is the declared rate of an access line towards the peer, and receiveKbps that from it. 0 is unknown.
 	sendKbps, receiveKbps atomic.Uint32
 }

@@ -183,6 +183,8 @@ func (w *Worker) receiveRecord(run *receiveRun, recordType wire.RecordType, valu
 		return drop.None
 	case recordType == wire.RecordPadding || run.isRelayed():
 		return drop.None
+	case recordType == wire.RecordMarkTest:
+		return w.receiveMarkTest(run.session.peer, value)
 	case run.isShed && recordType != wire.RecordStatus:
 		return drop.ReceiveOverflow
 	case recordType == wire.RecordHead || recordType == wire.RecordTail:
@@ -201,9 +203,11 @@ func (w *Worker) receivePart(run *receiveRun, isHead bool, data []byte) drop.Rea
 	if !isHead {
 		id.counter--
 	}
-	var isComplete bool
-	if w.joinedRecord, isComplete = run.session.splitRecords.addPart(w.joinedRecord[:0], id, isHead, data); !isComplete {
-		return drop.None
+	var reason drop.Reason
+	part := pendingPart{id: id, data: data, isHead: isHead, arrivedAt: w.now}
+	w.joinedRecord, reason = run.session.splitRecords.addPart(w.joinedRecord[:0], part, run.session.peer.role.getMaxPartCount())
+	if len(w.joinedRecord) == 0 {
+		return reason
 	}
 	if !wire.IsSplitRecord(w.joinedRecord, len(w.joinedRecord)) {
 		return drop.Malformed

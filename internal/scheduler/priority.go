@@ -15,7 +15,7 @@ const (
 	Transfer
 	// Detection is for probes of something that is believed to work, or that no traffic needs.
 	Detection
-	// Repair is for notices, and for probes that traffic waits for.
+	// Repair is for notices about routes, and for probes that traffic waits for.
 	Repair
 	// Liveness is for handshakes, statuses, and checks that have been refused for too long. If the buckets are
 	// empty it takes the peer's LivenessRate.
@@ -23,6 +23,9 @@ const (
 	// Periodic is counted but never refused, because it has bounds of its own: it is for scheduled
 	// probes, load tests, and for the one acknowledgement of what a peer has sent.
 	Periodic
+	// Tenant is for messages about sites and flows. It has buckets of its own, so no tenant's traffic takes
+	// tokens from another priority. Only AdmitForTenant admits it.
+	Tenant
 	// PriorityCount is the number of priorities.
 	PriorityCount
 )
@@ -38,6 +41,7 @@ var priorities = [PriorityCount]struct {
 	Repair:      {"repair", 1},
 	Liveness:    {"liveness", 1},
 	Periodic:    {"periodic", 1},
+	Tenant:      {"tenant", 1},
 }
 
 // Up to minMeasurementFraction of a node's rate, Measurement has starvedMeasurementShare instead. Loss causes

@@ -54,18 +54,18 @@ type Scheduler struct {
 	refusedCounts               [PriorityCount]atomic.Uint64
 	load                        loadEstimator
 
-	// mutex also guards every Account.
-	mutex  sync.Mutex
-	bucket tokenBucket
+	// mutex also guards every Account and TenantUsage.
+	mutex           sync.Mutex
+	bucket, tenants tokenBucket
 	// measured is charged only by requests of Measurement.
 	measured tokenBucket
 }
 
 // Account is a Scheduler's state for one peer.
 type Account struct {
-	class               atomic.Uint32
-	grant               atomic.Int64
-	granted, guaranteed tokenBucket
+	class                        atomic.Uint32
+	grant                        atomic.Int64
+	granted, guaranteed, tenants tokenBucket
 }
 
 // SetGrant sets the rate that the peer has granted with its GetGrant.

@@ -29,6 +29,19 @@ const (
 	RecordLoadFeedback
 	// RecordPortOffset holds the number of bytes that the sender's port has sent, modulo 2^32, between PoPs.
 	RecordPortOffset
+	// RecordMarkTest holds a MarkTest, between an edge and a PoP.
+	RecordMarkTest
+)
+
+// MarkTest shows whether datagrams with a DSCP arrive. Only MarkTestMarkedRequest is sent with one.
+type MarkTest uint8
+
+// The requests, and their replies in the same order.
+const (
+	MarkTestMarkedRequest MarkTest = iota
+	MarkTestUnmarkedRequest
+	MarkTestMarkedReply
+	MarkTestUnmarkedReply
 )
 
 const (

@@ -32,6 +32,7 @@ type Datagram struct {
 	// Data is a copy that the hook may change or retain.
 	Data  []byte
 	Delay time.Duration
+	DSCP  uint8
 }
 
 // Hook sees every datagram, may change any field, and returns false to drop it. The senders'
@@ -133,7 +134,7 @@ func (c *conn) Send(messages []udpio.Message) (failedCount int) {
 	defer c.network.hookMutex.Unlock()
 	for _, message := range messages {
 		for data := range slices.Chunk(bytes.Clone(message.Data), cmp.Or(message.SegmentSize, len(message.Data), 1)) {
-			datagram := Datagram{Source: c.addresses[message.AddressIndex], Destination: message.Remote, Data: data}
+			datagram := Datagram{Source: c.addresses[message.AddressIndex], Destination: message.Remote, Data: data, DSCP: message.DSCP}
 			if c.network.hook == nil || c.network.hook(&datagram) {
 				c.network.Inject(datagram)
 			}
