@@ -67,6 +67,8 @@ type Link struct {
 	releasedAt time.Duration
 	// resetAt is when the peer was first heard.
 	resetAt time.Duration
+	// nextRelayAt is for a link without paths.
+	nextRelayAt time.Duration
 	// lastTrafficAt is when customer traffic was last sent on any path.
 	lastTrafficAt time.Duration
 	admitsProbes  func(time.Duration, wire.ProviderID) bool
@@ -168,6 +170,6 @@ func (l *Link) Reset(now time.Duration) {
 		current.liveness.health.RecordFault(now, health.Unmeasured)
 		current.liveness.health.CancelFailure()
 	}
-	l.resetAt, l.line = now, line{}
+	l.resetAt, l.nextRelayAt, l.line = now, now, line{}
 	l.CheckPaths()
 }

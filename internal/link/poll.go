@@ -93,6 +93,7 @@ func (l *Link) Poll(now, readAt time.Duration, actions *Actions) {
 		l.planLossProbes(now, current, actions)
 		l.planAck(now, current, actions)
 	}
+	l.planRelayedProbe(now, actions)
 	l.updatePeerClass(now)
 	l.attachAcks(now, actions)
 }

@@ -67,6 +67,21 @@ func (l *Link) planScheduledProbe(now time.Duration, current *path, actions *Act
 	}
 }
 
+// planRelayedProbe confirms and refreshes the sessions of two PoPs without a common provider. Nothing
+// acknowledges it, so after a Reset its interval only grows gradually to that of the profile.
+func (l *Link) planRelayedProbe(now time.Duration, actions *Actions) {
+	if !l.profile.Backbone || len(l.paths) > 0 {
+		return
+	}
+	if now >= l.nextRelayAt {
+		l.nextRelayAt = RoundUpToSlowTick(now + min((now-l.resetAt)/2, l.getProbeInterval(now)))
+		if l.admitProbes(now, scheduler.Liveness, 1) {
+			actions.Relayed.DatagramCount = 1
+		}
+	}
+	actions.pollBy(l.nextRelayAt)
+}
+
 func (l *Link) planBackboneTurn(now time.Duration, current *path, actions *Actions) {
 	request := wire.AckNone
 	if !current.isAlive() && l.admitProbes(now, scheduler.Detection, 1) {
