@@ -46,6 +46,9 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 	case wire.RecordStatus:
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
+			if !sender.isSplit.Swap(status.IsSplit) && status.IsSplit {
+				r.node.treatments.invalidateHints()
+			}
 			r.checkMembers(sender, sender.members.SetStatus(sender.memberIndex, status.MemberStatus))
 			sender.members.ForgetStandbyFailures(sender.memberIndex, slices.Values(sender.peers.ListPeers()))
 			sender.statusAt, sender.view, r.takeover.updateAt = r.Now(), status.Edges, 0
@@ -57,7 +60,10 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		}
 	case wire.RecordMessage:
 		if hint, _, ok := wire.ParseMessage[wire.FlowHint](value); ok {
-			r.node.treatments.applyHint(hint)
+			// Only the active PoP may involve the standby.
+			if active := r.node.active.Load(); hint.Treatment&wire.StandbyTreatments == 0 || active != nil && active.id == sender.id {
+				r.node.treatments.applyHint(hint)
+			}
 			return drop.None
 		}
 		if chunk, data, ok := wire.ParseMessage[wire.AssignmentChunk](value); ok {

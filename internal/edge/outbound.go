@@ -76,7 +76,8 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		return drop.TooBig
 	}
 	s.correctICMPSource(packet)
-	s.sendCopies(active, s.node.treatments.byFlow[wire.HintedFlow{FlowLabel: s.flow.Label(s.node.site), DSCP: s.flow.DSCP}], wire.Packet{Data: packet})
+	hint := s.node.treatments.byFlow[wire.HintedFlow{FlowLabel: s.flow.Label(s.node.site), DSCP: s.flow.DSCP}]
+	s.sendCopies(active, hint, wire.Packet{Data: packet})
 	return drop.None
 }
 
@@ -92,23 +93,33 @@ func (n *Node) sendTooBig(cause []byte) {
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
 	mutex  sync.RWMutex
-	byFlow map[wire.HintedFlow]wire.Treatment
+	byFlow map[wire.HintedFlow]cachedHint
+}
+
+type cachedHint struct {
+	treatment wire.Treatment
+	// isCurrent means that the hint came after the last split and the last change of the active PoP.
+	isCurrent bool
 }
 
 func (t *treatmentTable) applyHint(hint wire.FlowHint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byFlow == nil || len(t.byFlow) >= maxHintedFlows {
-		t.byFlow = map[wire.HintedFlow]wire.Treatment{}
+		t.byFlow = map[wire.HintedFlow]cachedHint{}
 	}
-	t.byFlow[hint.HintedFlow] = hint.Treatment
+	t.byFlow[hint.HintedFlow] = cachedHint{hint.Treatment, true}
 }
 
+func (t *treatmentTable) invalidateHints() { t.resetHints(0) }
+
 // clearDiversions follows a change of the active PoP. The previous one's hints would divert flows back to it.
-func (t *treatmentTable) clearDiversions() {
+func (t *treatmentTable) clearDiversions() { t.resetHints(wire.StandbyTreatments) }
+
+func (t *treatmentTable) resetHints(removed wire.Treatment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for flow := range t.byFlow {
-		t.byFlow[flow] &^= wire.StandbyTreatments
+	for flow, hint := range t.byFlow {
+		t.byFlow[flow] = cachedHint{treatment: hint.treatment &^ removed}
 	}
 }

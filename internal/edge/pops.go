@@ -32,6 +32,8 @@ type popLink struct {
 	config      mesh.PeerConfig
 	isDrained   bool
 	isReady     atomic.Bool
+	// isSplit is the last wire.AccessStatus.IsSplit.
+	isSplit atomic.Bool
 	// statusAt is when the PoP last answered.
 	statusAt time.Duration
 	// retireAt is link.Never while the PoP is in the assignment.
@@ -74,12 +76,11 @@ func (p *popLink) computeScore() int {
 	return score
 }
 
-// confirmSwitch returns the active PoP while it is healthy and best has not just answered. A
+// confirmSwitch returns the active PoP while its link is healthy and best has not just answered. A
 // standby whose PoP restarted since the last probe looks healthy, but its session is gone.
 func (r *receiver) confirmSwitch(best *popLink) *popLink {
 	active := r.node.active.Load()
-	if active == best || !slices.Contains(r.pops, active) || best.statusAt == r.Now() ||
-		!active.isReady.Load() || active.getPeer().Selection().State() <= health.Lossy {
+	if active == best || !slices.Contains(r.pops, active) || best.statusAt == r.Now() || active.getPeer().Selection().State() <= health.Lossy {
 		r.unconfirmed = nil
 		return best
 	}

@@ -7,9 +7,11 @@ import (
 
 // sendCopies sends packet to the active PoP. While that is unresponsive or asks for it, an expedited
 // packet is hedged with a second copy to the standby PoP, and any other packet goes there instead.
-func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
+func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet) {
+	// In a split, either PoP may be the only one that reaches the destination.
+	treatment, needsBothPoPs := hint.treatment, !hint.isCurrent && hint.treatment&wire.StandbyTreatments == 0 && active.isSplit.Load()
 	var standby *popLink
-	if treatment&wire.StandbyTreatments != 0 || active.peers.IsUnresponsive() {
+	if needsBothPoPs || treatment&wire.StandbyTreatments != 0 || active.peers.IsUnresponsive() {
 		standby = s.node.findWorkingStandby(active)
 	}
 	secondMember := s.node.secondMember.Load()
@@ -22,6 +24,9 @@ func (s *sender) sendCopies(active *popLink, treatment wire.Treatment, packet wi
 	case standby != nil && treatment&wire.TreatmentDiverted != 0:
 		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, &packet)
 		treatment |= wire.TreatmentSecondCopy
+	case standby != nil && needsBothPoPs:
+		treatment |= wire.TreatmentHedged // The active PoP answers that with a hint.
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentSecondCopy, &packet)
 	case standby != nil && treatment&wire.TreatmentExpedited != 0:
 		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, &packet)
 		s.CountHedgedPacket()

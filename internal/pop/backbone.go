@@ -11,17 +11,22 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// settleDuration lets a PoP that has reached its first neighbor reach the distant ones too.
-const settleDuration = time.Second
+const (
+	// settleDuration lets a PoP that has reached its first neighbor reach the distant ones too.
+	settleDuration = time.Second
+	// onlyNeighborTimeout is how long one of two PoPs waits for the other after its start.
+	onlyNeighborTimeout = 3 * time.Second
+)
 
 // backboneStatus summarizes the links to all neighbors. It is immutable.
 type backboneStatus struct {
 	reachable wire.PoPSet
-	// readyAt is 0 while no neighbor is reachable, or only a minority that is cut off too.
+	// readyAt is 0 while the PoP is in a minority that is cut off. Neither of two equal halves is one.
 	readyAt time.Duration
-	// isMinority means that the PoP reaches under half of peakCount, the most that it has reached.
-	isMinority bool
-	peakCount  int
+	// The PoP and the neighbors that it reaches are under half of the backbone with isMinority, and at most half with lacksMajority.
+	isMinority, lacksMajority bool
+	// peakCount is the most neighbors that the PoP has reached.
+	peakCount int
 }
 
 // refreshNeighbor passes the state of the link to changed on to all that depends on it.
@@ -52,6 +57,7 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	n.backboneMutex.Unlock()
 
 	if isReachable != wasReachable {
+		changed.changedAt.Store(int64(n.mesh.Now()))
 		n.refreshBackbone()
 		// A worker must not wait for the log.
 		go n.logger.Info("neighbor changed", "pop", changed.name, "reachable", isReachable)
@@ -66,7 +72,8 @@ func (n *Node) hasLostNearest() bool {
 func (n *Node) refreshBackbone() {
 	n.backboneMutex.Lock()
 	defer n.backboneMutex.Unlock()
-	neighbors := slices.Collect(n.snapshot.Load().allNeighbors)
+	config := n.snapshot.Load()
+	neighbors := slices.Collect(config.allNeighbors)
 	reachable := slices.DeleteFunc(slices.Clone(neighbors), func(candidate *neighbor) bool { return !candidate.isReachable })
 	slices.SortFunc(reachable, func(a, b *neighbor) int { return cmp.Compare(a.link.RoundTrip, b.link.RoundTrip) })
 	if nearest := reachable[:min(heartbeatPeerCount, len(reachable))]; !slices.Equal(nearest, n.heartbeats.nearest) {
@@ -80,12 +87,19 @@ func (n *Node) refreshBackbone() {
 		status.reachable = status.reachable.Add(member.id)
 	}
 	status.peakCount = min(max(n.backbone.Load().peakCount, len(reachable)), len(neighbors))
-	status.isMinority = 2*len(reachable) < status.peakCount
-	status.readyAt = cmp.Or(n.backbone.Load().readyAt, now+settleDuration)
-	if len(reachable) == len(neighbors) {
-		status.readyAt = min(status.readyAt, now)
-	} else if len(reachable) == 0 || status.isMinority && n.tracker.IsClosedGroup(status.reachable) {
-		status.readyAt = 0
+	// A drained PoP may be stopped.
+	expectedCount := len(slices.DeleteFunc(neighbors, func(other *neighbor) bool { return !other.isReachable && config.isPoPDrained(other.id) }))
+	groupSize, backboneSize := 1+len(reachable), 1+min(status.peakCount, expectedCount)
+	readyDelay := settleDuration
+	switch len(reachable) {
+	case expectedCount:
+		readyDelay = 0
+	case 0:
+		backboneSize, readyDelay = 1+expectedCount, onlyNeighborTimeout
+	}
+	status.isMinority, status.lacksMajority = 2*groupSize < backboneSize, 2*groupSize <= backboneSize
+	if !status.isMinority || !n.tracker.IsClosedGroup(status.reachable) {
+		status.readyAt = min(cmp.Or(n.backbone.Load().readyAt, link.Never), now+readyDelay)
 	}
 	n.backbone.Store(status)
 }

@@ -131,7 +131,7 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 		}
 		for _, segments := range w.listControlRoutes(ingress.id) {
 			for index := range ingress.members.GetView().Eligible.All {
-				w.sendReply(segments, index, wire.Notice{Site: site.id, Reason: health.ReportedDown})
+				w.sendSiteReply(segments, index, site.id, wire.Notice{Site: site.id, Reason: health.ReportedDown})
 			}
 		}
 	}

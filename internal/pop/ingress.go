@@ -57,7 +57,7 @@ func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reaso
 	}
 	// A drain may be complete before the edge's next probe would tell it to leave.
 	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.isNoticeDue(noticeStatus, uint32(source.id), 0) {
-		w.sendAccessStatus(source)
+		w.repeatAccessStatus(source)
 	}
 	packet, reason := w.classifyPacket(source, record.Data)
 	if reason != drop.None {

@@ -71,7 +71,7 @@ func (n *Node) updateMemberStatus() {
 	defer n.configMutex.Unlock()
 	now, config := n.mesh.Now(), n.snapshot.Load()
 	conditions := member.Conditions{
-		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().isMinority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
+		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().lacksMajority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
 	}
 	for provider := range config.ports.Providers.All() {
 		if !n.mesh.Monitor.IsPortDown(provider) {
@@ -115,7 +115,7 @@ func (n *Node) sendSiteWatches(now time.Duration) {
 		if view.IsStandby(sibling.index) {
 			w.submitTask(func() {
 				for _, watch := range n.tracker.ListDoubtedSites(now) {
-					w.sendDirectMessage(sibling.peer, watch, nil)
+					w.sendDirectSiteMessage(sibling.peer, watch.Site, watch)
 				}
 			})
 		}
@@ -286,6 +286,6 @@ func (w *worker) reportEgressMember(header wire.RouteHeader, next *neighbor) {
 	egress, eligible := header.Egress(), next.members.GetView().Eligible
 	if egress.PoP == next.id && !eligible.Contains(egress.Index) && allowsReply(header) &&
 		w.isNoticeDue(noticeMembers, header.Ingress().Pack(), uint32(next.id)) {
-		w.notifyIngress(header, wire.MemberNotice{PoP: next.id, Eligible: eligible})
+		w.notifyIngress(header, 0, wire.MemberNotice{PoP: next.id, Eligible: eligible})
 	}
 }

@@ -42,9 +42,9 @@ func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 		}
 	}
 	if probe.Retry {
-		w.notifyIngress(header, reply)
+		w.notifyIngress(header, probe.Site, reply)
 	} else {
-		w.sendReply(reverseSegments(header), header.Ingress().Index, reply)
+		w.sendSiteReply(reverseSegments(header), header.Ingress().Index, probe.Site, reply)
 	}
 	// A PoP without a direct path gets no status, and so would never return to a member.
 	if w.node.hasSiblings() && w.config.findLink(header.Ingress()).peer.Selection().State() == health.Down {
@@ -66,8 +66,9 @@ func allowsReply(header wire.RouteHeader) bool {
 }
 
 // notifyIngress sends message to the first PoP of header, both the way the record came and on this
-// PoP's own route, because either may have failed too. A reply causes no further reply.
-func (w *worker) notifyIngress(header wire.RouteHeader, message wire.Message) {
+// PoP's own route, because either may have failed too. A reply causes no further reply. site is 0 unless
+// message is about one.
+func (w *worker) notifyIngress(header wire.RouteHeader, site wire.SiteID, message wire.Message) {
 	if !allowsReply(header) {
 		return
 	}
@@ -76,10 +77,10 @@ func (w *worker) notifyIngress(header wire.RouteHeader, message wire.Message) {
 	for index := 1; index < reverse.Len(); index++ {
 		reverse[index] = wire.NewSegment(reverse[index].PoP(), header.Segment(reverse.Len()-index).Provider())
 	}
-	w.sendReply(reverse, header.Ingress().Index, message)
+	w.sendSiteReply(reverse, header.Ingress().Index, site, message)
 	for _, own := range w.listControlRoutes(reverse.Egress()) {
 		if own != reverse && own.RemoveProviders() != reverse {
-			w.sendReply(own, header.Ingress().Index, message)
+			w.sendSiteReply(own, header.Ingress().Index, site, message)
 		}
 	}
 }
@@ -95,9 +96,7 @@ func (w *worker) listControlRoutes(pop wire.PoPID) []wire.SegmentList {
 }
 
 func (w *worker) sendDueProbes() {
-	w.probeRequests = w.node.tracker.Poll(w.Now(), w.probeRequests[:0], func(egress wire.PoPID) bool {
-		return w.admitMessage(egress, scheduler.Repair)
-	})
+	w.probeRequests = w.node.tracker.Poll(w.Now(), w.probeRequests[:0], w.admitFailoverMessage)
 	for _, request := range w.probeRequests {
 		lists := []wire.SegmentList{request.Segments}
 		if request.Segments.Len() == 0 {
@@ -119,7 +118,7 @@ func (w *worker) sendProbe(segments wire.SegmentList, service wire.Service, prob
 
 // sendReply sends message to one member of the last PoP of segments.
 func (w *worker) sendReply(segments wire.SegmentList, recipient wire.MemberIndex, message wire.Message) {
-	w.sendMessage(scheduler.Repair, &wire.Stamp{Segments: segments, Kind: wire.PayloadReply, Service: wire.ServiceExpedited, EgressMember: recipient}, message)
+	w.sendSiteReply(segments, recipient, 0, message)
 }
 
 // admitMessage asks the node's scheduler for one datagram to pop.

@@ -22,6 +22,8 @@ type neighbor struct {
 	// aggregates holds the traffic that leaves the backbone at this PoP, by class.
 	aggregates     [256]atomic.Pointer[aggregate]
 	firstAggregate atomic.Pointer[aggregate]
+	// changedAt is when a link was last added, or isReachable last changed.
+	changedAt atomic.Int64
 
 	// These are guarded by Node.backboneMutex.
 	link        failover.Neighbor
@@ -146,6 +148,7 @@ func (n *Node) addLink(remote *neighbor, endpoint mesh.MemberEndpoint) *memberLi
 	added.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
 		return n.capacity.AdmitsBulk(now, added.capacity, provider, true)
 	})
+	remote.changedAt.Store(int64(n.mesh.Now()))
 	remote.members.ForgetMember(added.index)
 	remote.links[added.index].Store(added)
 	return added

@@ -25,6 +25,7 @@ import (
 	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
 	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/udpio"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -83,6 +84,7 @@ type Node struct {
 	self     self
 
 	hasStuckWorker atomic.Bool
+	tenantUsages   [tenantUsageCount]scheduler.TenantUsage
 
 	reporter reporter
 	usage    usage.Meter

@@ -85,7 +85,7 @@ func (s *attachedSite) mayHaveStaleSession() bool {
 func (w *worker) reportLink(header wire.RouteHeader, notice wire.Notice) {
 	if notice.Reason != health.NoFault && allowsReply(header) &&
 		w.isNoticeDue(noticeLink+noticeKind(notice.Reason), header.Ingress().Pack()<<16|uint32(notice.Next), uint32(notice.Site)) {
-		w.notifyIngress(header, notice)
+		w.notifyIngress(header, notice.Site, notice)
 	}
 }
 
@@ -107,7 +107,7 @@ func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket
 	if received&^wire.CopyTreatments != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
 		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
-			w.sendDirectMessage(edge.GetBestPeer(), wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}, nil)
+			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected})
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package pop
 
 import (
-	"slices"
-
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/policy"
@@ -185,28 +183,4 @@ func (w *worker) markSecondCopy(source *attachedSite, packet *classifiedPacket, 
 			packet.avoidedPoP = id
 		}
 	}
-}
-
-// selectStandbyTreatment involves the source site's other PoP if that may reach a destination which this
-// one does not. That needs a split in the backbone between the two, or this PoP would have a route
-// through the other, and a PoP of the destination beyond that split.
-func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, packet *classifiedPacket) wire.Treatment {
-	if egress.isWorking() || !source.hasEdge() || !w.node.isReadyAt(w.Now()) {
-		return 0
-	}
-	isUnreachable := func(id wire.PoPID) bool {
-		routes := w.selectRoutes(w.config.findNeighbor(id), packet.class).routes
-		return routes != nil && !routes.IsWorking
-	}
-	isSplit := slices.ContainsFunc(w.config.policy.Site(source.id).PoPs, func(id wire.PoPID) bool {
-		other := w.config.findNeighbor(id)
-		return other != nil && (w.node.isIsolated.Load() || !other.getGrade().IsWorking()) && isUnreachable(id)
-	})
-	switch {
-	case !isSplit || !slices.ContainsFunc(packet.destination.PoPs, isUnreachable):
-		return 0
-	case egress.rank > health.Unconfirmed:
-		return wire.TreatmentHedged
-	}
-	return wire.TreatmentDiverted
 }

@@ -92,7 +92,11 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
 	home := wire.MemberID{PoP: id, Index: packet.selectEgressLink(recipient.pop, 0).index}
-	w.rankEgress(&choice, recipient, w.node.tracker.GradeSite(w.Now(), home, packet.destination.ID, doubtedAt), packet.class)
+	site := w.node.tracker.GradeSite(w.Now(), home, packet.destination.ID, doubtedAt)
+	if site.Fault < health.Unresponsive && w.node.tracker.IsSiteGradeStale(w.Now(), id, packet.destination.ID) && w.config.policy.HasBackup(packet.destination.Site) {
+		site.Fault = health.Unresponsive // The worst grade that gives the backup site no packet.
+	}
+	w.rankEgress(&choice, recipient, site, packet.class)
 	return choice, true
 }
 

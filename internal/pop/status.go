@@ -39,6 +39,7 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 	if site == nil {
 		return status
 	}
+	status.IsSplit = w.hasLastingSplit(site)
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)
 	for _, id := range site.PoPs {

@@ -30,7 +30,12 @@ type AccessStatus struct {
 	SiteDigest   uint64
 	RoutesDigest uint64
 	Edges        EdgeView
+	// IsSplit means that the PoP has no route to the site's other PoP.
+	IsSplit bool
 }
+
+// accessIsSplit is among the flags of the MemberStatus.
+const accessIsSplit = 1 << 7
 
 // SelectDigest returns the digest of the assignment with or without the tenant's routes.
 func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
@@ -42,7 +47,11 @@ func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
 
 // Append appends the encoded status to buffer.
 func (s AccessStatus) Append(buffer []byte) []byte {
+	flagsOffset := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(s.append(buffer), s.SiteDigest)
+	if s.IsSplit {
+		buffer[flagsOffset] |= accessIsSplit
+	}
 	return s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
 }
 
@@ -56,6 +65,7 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 		SiteDigest:   binary.BigEndian.Uint64(value[memberStatusSize:]),
 		RoutesDigest: binary.BigEndian.Uint64(value[memberStatusSize+8:]),
 		Edges:        parseEdgeView(value[memberStatusSize+16:]),
+		IsSplit:      value[0]&accessIsSplit != 0,
 	}, true
 }
 

@@ -52,7 +52,7 @@ func (s *Snapshot) GetPoPState(index int) vasterlinev1.PopStatus_State {
 			canReceive = canReceive || s.Topology.Path(peer, index, provider).State != solver.PathDown
 		}
 	}
-	isReachable := canSend && canReceive || len(s.PoPs) == 1 && !isHeadless
+	isReachable := canSend && canReceive || !isHeadless && s.isLastPoP(index)
 	switch {
 	case isReachable && isHeadless:
 		return vasterlinev1.PopStatus_HEADLESS
@@ -64,6 +64,20 @@ func (s *Snapshot) GetPoPState(index int) vasterlinev1.PopStatus_State {
 		return vasterlinev1.PopStatus_DOWN
 	}
 	return vasterlinev1.PopStatus_ISOLATED
+}
+
+// isLastPoP reports whether the PoP at index has no other to reach: apart from drained ones, at most
+// one has joined, and that does not report.
+func (s *Snapshot) isLastPoP(index int) bool {
+	peerCount := 0
+	for peer, pop := range s.PoPs {
+		if peer != index && pop.HasJoined() && !pop.GetDrained() {
+			if peerCount++; peerCount > 1 || !s.Topology.PoPs[peer].Headless {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // HasReports is false if no PoP reports. Topology then has every path down, although its state is unknown.

@@ -35,7 +35,8 @@ func (t *Tracker) HandleNotice(now time.Duration, sender wire.PoPID, notice wire
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if notice.Site != 0 {
-		if site := t.getSiteTarget(now, siteKey{notice.Site, sender}); t.lowerGrade(now, site, convertReason(notice.Reason)) {
+		site := t.getSiteTarget(now, siteKey{notice.Site, sender})
+		if site.evidenceAt.Store(int64(now)); t.lowerGrade(now, site, convertReason(notice.Reason)) {
 			t.startProbing(now, site)
 		}
 		return

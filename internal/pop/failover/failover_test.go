@@ -57,7 +57,7 @@ func (f *fixture) reportHop(reason health.Reason, from, to wire.PoPID) {
 }
 
 func (f *fixture) pollProbes() []ProbeRequest {
-	return f.Poll(f.now, nil, func(wire.PoPID) bool { return true })
+	return f.Poll(f.now, nil, func(wire.PoPID, wire.SiteID) bool { return true })
 }
 
 func (f *fixture) answerProbe(probe wire.Probe) {
@@ -259,7 +259,7 @@ func TestRefusedProbeIsNotUnanswered(t *testing.T) {
 	f.reportHop(health.Unresponsive, ingress, primaryTransit)
 	for range 4 * maxUnansweredProbes {
 		f.now += retryInterval
-		require.Empty(t, f.Poll(f.now, nil, func(wire.PoPID) bool { return false }))
+		require.Empty(t, f.Poll(f.now, nil, func(wire.PoPID, wire.SiteID) bool { return false }))
 		require.Equal(t, health.NoFault, f.selectCallRoutes().Routes[0].Copies[0].Fault)
 	}
 	f.now += retryInterval

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -33,13 +34,30 @@ type ProbeRequest struct {
 	Egress   wire.PoPID
 }
 
+// pollQueue holds targets that Poll must visit. Its times may be read without the Tracker's mutex.
+type pollQueue struct {
+	pending                    map[*Target]struct{}
+	nextPollAt, earliestPollAt atomic.Int64
+}
+
+func (q *pollQueue) getPollTime() time.Duration {
+	return time.Duration(max(q.nextPollAt.Load(), q.earliestPollAt.Load()))
+}
+
+func (t *Tracker) getQueue(target *Target) *pollQueue {
+	if target.isSite() {
+		return &t.siteQueue
+	}
+	return &t.routeQueue
+}
+
 func (t *Target) getReplyTimeout() time.Duration {
 	return cmp.Or(t.roundTrip, initialRoundTrip) + replyMargin
 }
 
 // buildRequest returns the next probe and schedules the one after it.
 func (t *Target) buildRequest(now time.Duration) ProbeRequest {
-	t.unansweredCount, t.isWatched = t.unansweredCount+1, false
+	t.lastProbeAt, t.unansweredCount, t.isWatched = now, t.unansweredCount+1, false
 	interval := retryInterval
 	if t.Grade().Fault >= health.HeldDown && (t.unansweredCount == 1 || t.unansweredCount == maxUnansweredProbes) {
 		interval = t.getReplyTimeout()
@@ -57,8 +75,9 @@ func (t *Tracker) startProbing(now time.Duration, probed *Target) {
 }
 
 func (t *Tracker) addPending(added *Target) {
-	t.pending[added] = struct{}{}
-	t.nextPollAt.Store(min(t.nextPollAt.Load(), added.nextProbeAt.Load()))
+	queue := t.getQueue(added)
+	queue.pending[added] = struct{}{}
+	queue.nextPollAt.Store(min(queue.nextPollAt.Load(), added.nextProbeAt.Load()))
 }
 
 // RecordUse notes a packet on route, and returns the probe to send with it if one is due.
@@ -76,7 +95,7 @@ func (t *Tracker) RecordUse(now time.Duration, route *Target) (wire.Probe, bool)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, isPending := t.pending[route]; isPending {
+	if _, isPending := t.routeQueue.pending[route]; isPending {
 		return wire.Probe{}, false
 	}
 	probe := route.buildRequest(now).Probe
@@ -98,6 +117,7 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.MemberID, repl
 	}
 	probed.unansweredCount, probed.roundTrip = 0, min(roundTrip+1, activeProbeInterval)
 	probed.answeredAt.Store(int64(sentAt))
+	probed.evidenceAt.Store(int64(now))
 	probed.answeredBy.Store(uint32(sender.Index))
 	if reply.SiteReason == health.NoFault {
 		probed.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
@@ -117,27 +137,37 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.MemberID, repl
 // removeIfSettled ends the polls of a target that is healthy, and neither awaits a reply nor is watched.
 func (t *Tracker) removeIfSettled(polled *Target) (isSettled bool) {
 	if isSettled = polled.Grade().Reason() == health.NoFault && polled.unansweredCount == 0 && !polled.isWatched; isSettled {
-		delete(t.pending, polled)
+		delete(t.getQueue(polled).pending, polled)
 	}
 	return isSettled
 }
 
 // NextPollTime returns when Poll has work to do.
 func (t *Tracker) NextPollTime() time.Duration {
-	return time.Duration(max(t.nextPollAt.Load(), t.earliestPollAt.Load()))
+	return min(t.routeQueue.getPollTime(), t.siteQueue.getPollTime())
 }
 
 // Poll runs the timers and appends the probes that admitProbe allows. It is asked again for the others.
-func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe func(egress wire.PoPID) bool) []ProbeRequest {
+// Its site is 0 for the probe of a route.
+func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe func(egress wire.PoPID, site wire.SiteID) bool) []ProbeRequest {
 	if now < t.NextPollTime() {
 		return requests
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.earliestPollAt.Store(int64(now + time.Duration(len(t.pending))*pollIntervalPerTarget))
 	t.removeUnusedTargets(now)
+	for _, queue := range [...]*pollQueue{&t.routeQueue, &t.siteQueue} {
+		if getAge(&queue.earliestPollAt, now) >= 0 { // The queues share their wake-ups.
+			requests = t.pollTargets(now, queue, requests, admitProbe)
+		}
+	}
+	return requests
+}
+
+func (t *Tracker) pollTargets(now time.Duration, queue *pollQueue, requests []ProbeRequest, admitProbe func(wire.PoPID, wire.SiteID) bool) []ProbeRequest {
+	queue.earliestPollAt.Store(int64(now + time.Duration(len(queue.pending))*pollIntervalPerTarget))
 	nextPollAt, refusedCount := now+retryInterval, 0
-	for polled := range t.pending {
+	for polled := range queue.pending {
 		if !polled.isSite() { // Its hold-down may have ended.
 			t.setGrade(polled, Grade{polled.health.GetReason(now), polled.Grade().Doubt})
 		}
@@ -145,8 +175,9 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 			continue
 		}
 		if getAge(&polled.nextProbeAt, now) >= 0 {
-			if !admitProbe(polled.request.Egress) {
-				if refusedCount++; refusedCount == maxRefusalsPerPoll {
+			if !admitProbe(polled.request.Egress, polled.request.Probe.Site) {
+				// A site's refusal says nothing about the sites of other tenants.
+				if refusedCount++; refusedCount == maxRefusalsPerPoll && !polled.isSite() {
 					break
 				}
 				continue
@@ -156,7 +187,7 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 		}
 		nextPollAt = min(nextPollAt, max(time.Duration(polled.nextProbeAt.Load()), now+timestampResolution))
 	}
-	t.nextPollAt.Store(int64(nextPollAt))
+	queue.nextPollAt.Store(int64(nextPollAt))
 	return requests
 }
 
@@ -165,7 +196,9 @@ func (t *Tracker) Poll(now time.Duration, requests []ProbeRequest, admitProbe fu
 func (t *Tracker) isWorthProbing(now time.Duration, polled *Target) bool {
 	isSlowProbeDue := getAge(&polled.nextProbeAt, now) >= activeProbeInterval
 	if polled.isSite() {
-		return polled.isNeeded(now) || isSlowProbeDue
+		// A site that stays down gets at most one fast probe per packet.
+		isOffline := polled.Grade().Fault == health.ReportedDown && getAge(&polled.loweredAt, now) > probeRetention
+		return isSlowProbeDue || polled.isNeeded(now) && (!isOffline || polled.neededAt.Load() >= int64(polled.lastProbeAt))
 	}
 	return polled.isNeeded(now) && (isSlowProbeDue || !t.hasFailedLink(polled))
 }
@@ -173,6 +206,9 @@ func (t *Tracker) isWorthProbing(now time.Duration, polled *Target) bool {
 // detectTimeout runs when the next probe of polled is due.
 func (t *Tracker) detectTimeout(now time.Duration, polled *Target) {
 	grade := polled.Grade()
+	if polled.unansweredCount >= maxUnansweredProbes {
+		polled.evidenceAt.Store(int64(now))
+	}
 	if polled.unansweredCount > 0 && grade.Doubt == health.Unconfirmed { // The next route gets its turn.
 		t.setGrade(polled, Grade{grade.Fault, health.Unresponsive})
 	}

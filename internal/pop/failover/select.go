@@ -169,6 +169,12 @@ func (s *selector) getRouteTarget(pops wire.SegmentList) *Target {
 		s.removeTarget(known)
 	}
 	target := s.ensureRouteTarget(s.now, pops)
+	// A fault that nothing has probed since may be over, and must not send a packet to a backup site.
+	if target.Grade().Fault < health.HeldDown && !target.isNeeded(s.now) {
+		target.resetHealth(s.now)
+		target.unansweredCount = 0
+		s.setGrade(target, Grade{health.NoFault, health.Unconfirmed})
+	}
 	target.epoch = s.table.Epoch
 	target.neededAt.Store(int64(s.now))
 	return target

@@ -97,6 +97,15 @@ func (t *Target) findUnconfirmedGrade(member wire.MemberIndex, doubtedAt time.Du
 	return Grade{health.NoFault, health.Unconfirmed}, t.answeredBy.Load() != uint32(member) && t.Grade().Reason() > health.Unconfirmed
 }
 
+// maxEvidenceAge covers the interval between the slow probes of a site.
+const maxEvidenceAge = 2 * time.Second
+
+// IsSiteGradeStale reports whether GradeSite rests on old evidence, because probes were refused or the node was paused.
+func (t *Tracker) IsSiteGradeStale(now time.Duration, egress wire.PoPID, site wire.SiteID) bool {
+	known := t.findSiteTarget(siteKey{site, egress})
+	return known != nil && getAge(&known.evidenceAt, now) > maxEvidenceAge
+}
+
 // ListDoubtedSites returns the links to sites that traffic has recently avoided.
 func (t *Tracker) ListDoubtedSites(now time.Duration) (watches []wire.SiteWatch) {
 	for index := range t.sites {

@@ -28,10 +28,13 @@ type Target struct {
 	// answeredAt is the send time of the probe that was last answered, and answeredBy the wire.MemberIndex that did.
 	answeredAt atomic.Int64
 	answeredBy atomic.Uint32
+	// evidenceAt is the time of the last notice, reply or timeout of a site.
+	evidenceAt atomic.Int64
 
 	// request lacks the fields that differ between probes. Its Segments are empty for a site.
 	request ProbeRequest
 
+	lastProbeAt     time.Duration
 	unansweredCount int
 	// isWatched means that the next probe is sent even if the target is healthy.
 	isWatched bool
@@ -101,7 +104,7 @@ func (t *Tracker) addTarget(now time.Duration, request ProbeRequest, grade Grade
 
 func (t *Tracker) removeTarget(removed *Target) {
 	delete(t.targets, removed.request.Probe.ID)
-	delete(t.pending, removed)
+	delete(t.getQueue(removed).pending, removed)
 	if removed.isSite() {
 		t.storeSiteTarget(siteKey{removed.request.Probe.Site, removed.request.Egress}, nil)
 	} else {

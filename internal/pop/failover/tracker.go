@@ -55,8 +55,7 @@ func (g Grade) Join(next Grade) Grade {
 type Tracker struct {
 	self wire.PoPID
 	// routeVersion changes whenever Select may give another result.
-	routeVersion, generation   atomic.Uint64
-	nextPollAt, earliestPollAt atomic.Int64
+	routeVersion, generation atomic.Uint64
 	// sites holds only the sites that have been in doubt. Each shard is copied on write.
 	sites [256]siteShard
 
@@ -64,9 +63,9 @@ type Tracker struct {
 	routes  map[wire.SegmentList]*Target
 	targets map[uint32]*Target
 	lastID  uint32
-	// pending holds the targets that Poll must visit.
-	pending   map[*Target]struct{}
-	cleanupAt time.Duration
+	// However many sites are in doubt, they delay no probe of a route.
+	routeQueue, siteQueue pollQueue
+	cleanupAt             time.Duration
 
 	// pops is indexed by ID.
 	pops   []*popState
@@ -104,10 +103,11 @@ type Neighbor struct {
 // NewTracker returns the tracker of the ingress PoP self.
 func NewTracker(self wire.PoPID) *Tracker {
 	return &Tracker{
-		self:    self,
-		routes:  map[wire.SegmentList]*Target{},
-		targets: map[uint32]*Target{},
-		pending: map[*Target]struct{}{},
+		self:       self,
+		routes:     map[wire.SegmentList]*Target{},
+		targets:    map[uint32]*Target{},
+		routeQueue: pollQueue{pending: map[*Target]struct{}{}},
+		siteQueue:  pollQueue{pending: map[*Target]struct{}{}},
 	}
 }
 
