@@ -33,9 +33,9 @@ func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
 	require.NoError(t, c.machine.Restore(1, marshalState(t, restored)))
 	c.enrollNode("pop", "sin", 6) // No PoP can know a node that joined after the restore.
 	require.True(t, c.machine.State().IsRestorePending())
-	require.Empty(t, c.machine.State().ListRevokedNodes(older))
+	require.Empty(t, c.machine.State().BuildFinishRestore(older, nil).RevokedNodeIds)
 
-	request := &statev1.FinishRestore{RevokedNodeIds: c.machine.State().ListRevokedNodes(newer)}
+	request := c.machine.State().BuildFinishRestore(newer, nil)
 	_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 	require.NoError(t, err)
 	require.False(t, c.machine.State().IsRestorePending())

@@ -69,7 +69,7 @@ func TestEdgesAreRevokedSeparatelyOrTogether(t *testing.T) {
 
 		newer := c.machine.State().UpdateSince(0, 0)
 		require.NoError(t, c.machine.Restore(1, marshalState(t, backup.PrepareRestore(false))))
-		request := &statev1.FinishRestore{RevokedNodeIds: c.machine.State().ListRevokedNodes(newer)}
+		request := c.machine.State().BuildFinishRestore(newer, nil)
 		_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 		require.NoError(t, err)
 		assert.Equal(t, expected, c.listJoinedEdges(), "%s after a restore", name)

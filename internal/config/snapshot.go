@@ -58,8 +58,9 @@ func (s *State) AddAdminToken(name string, now time.Time) (*State, *vasterlinev1
 // Marshal encodes a snapshot. Equal states have equal snapshots.
 func (s *State) Marshal() ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(&statev1.Snapshot{
-		FormatVersion:  selectFormat(s.inventory != nil || s.pendingRestore != nil),
+		FormatVersion:  selectFormat(s.inventory != nil || s.pendingRestore != nil || s.lastRestore != nil),
 		PendingRestore: s.pendingRestore,
+		LastRestore:    s.lastRestore,
 		Inventory:      s.inventory,
 		Revision:       s.revision,
 		LastTenantId:   s.lastTenantID,
@@ -86,6 +87,7 @@ func UnmarshalState(data []byte) (*State, error) {
 		lastNodeID:     snapshot.LastNodeId,
 		inventory:      snapshot.Inventory,
 		pendingRestore: snapshot.PendingRestore,
+		lastRestore:    snapshot.LastRestore,
 	}
 	for _, object := range snapshot.Objects {
 		key := newObjectKey(object.GetKindAndName())

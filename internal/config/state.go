@@ -26,6 +26,7 @@ type State struct {
 	lastNodeID     uint64
 	inventory      *statev1.Inventory
 	pendingRestore *statev1.PendingRestore
+	lastRestore    *statev1.Restore
 
 	objects btree.Map[objectKey, *vasterlinev1.Object]
 	tokens  btree.Map[string, *vasterlinev1.Token]

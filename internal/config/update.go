@@ -49,11 +49,6 @@ func (s *State) UpdateSince(generation uint32, revision uint64) *vasterlinev1.Co
 	return update
 }
 
-// PinState returns State.UpdateSince of the newest state, so that several updates lead to one revision.
-func (m *Machine) PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
-	return m.State().UpdateSince
-}
-
 // getFirstVisibleRevision returns the revision that assigned the ID of reader's tenant, or 0 for an operator.
 // A tenant has no field that can change. What has its name at an earlier revision belonged to another ID.
 func (s *State) getFirstVisibleRevision(reader *vasterlinev1.Token) uint64 {

@@ -3,6 +3,7 @@ package controller
 import (
 	"sync/atomic"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
 )
@@ -39,9 +40,10 @@ func (g *configGate) Changed() <-chan struct{} {
 }
 
 // PinState implements publisher.ConfigSource.
-func (g *configGate) PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate {
+func (g *configGate) PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage) {
+	state := g.machine.State()
 	if current := g.released.Load(); current != nil {
-		return current.state.UpdateSince
+		state = current.state
 	}
-	return g.machine.PinState()
+	return state.UpdateSince, &controlv1.Lineage{FirstRevision: state.GetLastRestore().GetFirstRevision(), TrackedNodeIdBounds: state.ListTrackedNodeIDBounds()}
 }

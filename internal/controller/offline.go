@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -85,7 +86,12 @@ func Restore(settings *nodeconfig.Controller, backup *backupfile.Backup, isForce
 		return profile, 0, err
 	}
 	seed.Members = []store.Member{newMember(settings, credentials.Identity().NodeID)}
-	if profile, err = completeSeed(&seed, state.PrepareRestore(isForced), credentials.Authority(), "restored"); err != nil {
+	if generation, err = store.SelectGeneration(getDirectories(settings), seed.Generation); err != nil {
+		return profile, 0, err
+	}
+	state = state.PrepareRestore(isForced).StartGeneration(generation, time.Now(), rand.Uint32())
+	seed.FirstRevision = state.Revision()
+	if profile, err = completeSeed(&seed, state, credentials.Authority(), "restored"); err != nil {
 		return profile, 0, err
 	}
 	generation, err = store.Restore(getDirectories(settings), seed)

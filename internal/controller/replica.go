@@ -147,6 +147,7 @@ func (r *Replica) runLeader(ctx context.Context, leadership store.Leadership) {
 	goroutines.Go(func() { r.maintainInventory(ctx) })
 	goroutines.Go(func() { r.trackIncidents(ctx) })
 	if r.finishRestore(ctx) == nil {
+		goroutines.Go(func() { r.adoptLateRevocations(ctx) })
 		r.runPlanner(ctx, leadership)
 	}
 }

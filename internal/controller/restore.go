@@ -10,8 +10,11 @@ import (
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/controller/publisher"
 	"vasterline.dev/vasterline/internal/controller/store"
 	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -19,7 +22,6 @@ const (
 	// first to connect may be a revoked one, which holds no revision after its revocation.
 	popConnectionTimeout = 5 * time.Second
 	restorePollInterval  = 100 * time.Millisecond
-	fetchTimeout         = time.Minute
 )
 
 var errNoSignedRevision = errors.New("no reachable PoP holds a signed revision; start one, or restore again with --force")
@@ -49,7 +51,7 @@ func (r *Replica) finishRestore(ctx context.Context) error {
 }
 
 func (r *Replica) adoptRevocations(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, publisher.FetchTimeout)
 	defer cancel()
 	held, err := r.publisher.FetchNewestConfig(ctx)
 	state := r.machine.State()
@@ -58,11 +60,30 @@ func (r *Replica) adoptRevocations(ctx context.Context) error {
 		return err
 	case held == nil:
 		return errNoSignedRevision
-	case held.Generation >= state.Generation():
-		// An earlier restore has used this generation. The fence makes the next restore exceed it.
+	case !getFirstVersion(state).IsAfter(wire.NewConfigVersion(held)):
+		// The PoPs would reject this cluster's versions. The fence makes the next restore exceed their generation.
 		return r.store.CheckHighWaterMark(ctx, store.HighWaterMark{Generation: uint8(held.Generation), Revision: max(held.Revision, state.Revision()+1)})
 	}
-	request := &statev1.FinishRestore{RevokedNodeIds: state.ListRevokedNodes(held)}
+	return r.proposeRevocations(ctx, held)
+}
+
+// getFirstVersion returns the version at which the last restore began.
+func getFirstVersion(state *config.State) wire.ConfigVersion {
+	return wire.ConfigVersion{Generation: uint8(state.Generation()), Revision: state.GetLastRestore().GetFirstRevision()}
+}
+
+// adoptLateRevocations serves the PoPs that were unreachable during the restore, until ctx ends.
+func (r *Replica) adoptLateRevocations(ctx context.Context) {
+	if state := r.machine.State(); state.GetLastRestore() != nil {
+		r.publisher.CollectSupersededConfigs(ctx, getFirstVersion(state), r.proposeRevocations)
+	}
+}
+
+func (r *Replica) proposeRevocations(ctx context.Context, held *publisher.HeldConfig) error {
+	request := r.machine.State().BuildFinishRestore(held.ConfigUpdate, held.Lineage.GetTrackedNodeIdBounds())
+	if request == nil {
+		return nil
+	}
 	r.options.Logger.Info("adopting the revocations that PoPs hold", "generation", held.Generation, "revision", held.Revision, "revoked_count", len(request.RevokedNodeIds))
 	return r.proposeCommand(ctx, &statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 }

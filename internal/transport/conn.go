@@ -56,11 +56,18 @@ func getLeafCertificate(connection *quic.Conn) *x509.Certificate {
 	return connection.ConnectionState().TLS.PeerCertificates[0]
 }
 
+// IdentityError means that another node of the cluster has answered Dial.
+type IdentityError struct{ Actual, Expected pki.Identity }
+
+func (e *IdentityError) Error() string {
+	return fmt.Sprintf("the server is %s, expected %s", e.Actual, e.Expected)
+}
+
 // openStream sends one byte, because QUIC announces a stream only with its first data.
 func openStream(connection *quic.Conn, expected pki.Identity) (*conn, error) {
 	peer, err := pki.ParseIdentity(getLeafCertificate(connection))
 	if err != nil || peer != expected {
-		return nil, fmt.Errorf("the server is %s, expected %s", peer, expected)
+		return nil, &IdentityError{Actual: peer, Expected: expected}
 	}
 	stream, err := connection.OpenStream()
 	if err == nil {

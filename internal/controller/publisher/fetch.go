@@ -17,23 +17,28 @@ import (
 
 var errDisconnected = errors.New("the PoP has disconnected")
 
+// HeldConfig is a whole, verified configuration from a PoP.
+type HeldConfig struct {
+	*vasterlinev1.ConfigUpdate
+	// Lineage is nil if version 0.2.0 signed the configuration.
+	Lineage *controlv1.Lineage
+	digest  []byte
+}
+
 // FetchNewestConfig returns the whole of the newest signed configuration that a connected PoP holds,
 // or nil if none holds one. Any replica may call it. It returns an error if a PoP does not answer
 // before ctx ends, or does not deliver the revision whose signature it has shown.
-func (p *Publisher) FetchNewestConfig(ctx context.Context) (*vasterlinev1.ConfigUpdate, error) {
+func (p *Publisher) FetchNewestConfig(ctx context.Context) (*HeldConfig, error) {
 	p.fetchMutex.Lock()
 	defer p.fetchMutex.Unlock()
-	p.mutex.Lock()
-	sessions := slices.Collect(maps.Values(p.sessions))
-	p.mutex.Unlock()
-	// Version 0.1.0 reports no features, holds no signed revision and does not answer the query.
-	sessions = slices.DeleteFunc(sessions, func(s *session) bool { return len(s.software.Load().GetFeatures()) == 0 })
-
+	sessions := p.listQueryableSessions()
 	var group errgroup.Group
 	headers := make([]*controlv1.SignedConfig, len(sessions))
 	for index, s := range sessions {
 		group.Go(func() (err error) {
-			headers[index], err = s.requestConfig(ctx, &controlv1.ConfigQuery{})
+			if headers[index], err = s.requestConfig(ctx, &controlv1.ConfigQuery{}); !s.isEnrolled.Load() {
+				return nil // A revoked PoP must not be able to block a restore.
+			}
 			return err
 		})
 	}
@@ -43,30 +48,44 @@ func (p *Publisher) FetchNewestConfig(ctx context.Context) (*vasterlinev1.Config
 	var holder *session
 	var newest wire.ConfigVersion
 	for index, header := range headers {
-		if version := wire.NewConfigVersion(header); version.IsAfter(newest) && revision.VerifySignature(p.options.Authority.Verifier(), header) == nil {
+		version := wire.NewConfigVersion(header)
+		if (version.IsAfter(newest) || version == newest && sessions[index].isEnrolled.Load()) && p.isSigned(header) {
 			holder, newest = sessions[index], version
 		}
 	}
 	if holder == nil {
 		return nil, nil
 	}
-	return holder.fetchSnapshot(ctx, newest)
+	return holder.fetchSnapshot(ctx, &controlv1.ConfigQuery{WithObjects: true}, newest)
 }
 
-func (s *session) fetchSnapshot(ctx context.Context, minVersion wire.ConfigVersion) (*vasterlinev1.ConfigUpdate, error) {
-	snapshot, err := s.requestConfig(ctx, &controlv1.ConfigQuery{WithObjects: true})
+func (p *Publisher) isSigned(header *controlv1.SignedConfig) bool {
+	return revision.VerifySignature(p.options.Authority.Verifier(), header) == nil
+}
+
+// listQueryableSessions omits version 0.1.0, which reports no features, holds no signed revision and answers no query.
+func (p *Publisher) listQueryableSessions() []*session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(p.connections)), func(s *session) bool { return len(s.software.Load().GetFeatures()) == 0 })
+}
+
+func (s *session) fetchSnapshot(ctx context.Context, query *controlv1.ConfigQuery, minVersion wire.ConfigVersion) (*HeldConfig, error) {
+	snapshot, err := s.requestConfig(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	if version := wire.NewConfigVersion(snapshot); minVersion.IsAfter(version) {
-		return nil, fmt.Errorf("PoP %d sent %v, expected at least %v", s.pop, version, minVersion)
+		return nil, fmt.Errorf("node %d sent %v, expected at least %v", s.nodeID, version, minVersion)
 	}
 	config, err := new(revision.Config).ApplyUpdate(snapshot)
 	if err := errors.Join(err, revision.VerifySignature(s.options.Authority.Verifier(), snapshot)); err != nil {
-		return nil, fmt.Errorf("configuration of PoP %d: %w", s.pop, err)
+		return nil, fmt.Errorf("configuration of node %d: %w", s.nodeID, err)
 	}
 	// The digest covers the result of the snapshot, not each object in it.
-	return revision.DecodeUpdate(config.BuildUpdate(wire.ConfigVersion{}))
+	update, updateErr := revision.DecodeUpdate(config.BuildUpdate(wire.ConfigVersion{}))
+	highWaterMark, err := config.ParseHighWaterMark()
+	return &HeldConfig{update, highWaterMark.Lineage, snapshot.Signature.Digest}, errors.Join(updateErr, err)
 }
 
 // requestConfig closes the session if ctx ends first, so that no answer is taken for that of a later query.
@@ -79,10 +98,10 @@ func (s *session) requestConfig(ctx context.Context, query *controlv1.ConfigQuer
 		case config := <-s.heldConfigs:
 			return config, nil
 		case <-s.closed:
-			return nil, fmt.Errorf("ask PoP %d for its configuration: %w", s.pop, errDisconnected)
+			return nil, fmt.Errorf("ask node %d for its configuration: %w", s.nodeID, errDisconnected)
 		case <-ctx.Done():
 			s.cancel(ctx.Err())
-			return nil, fmt.Errorf("ask PoP %d for its configuration: %w", s.pop, ctx.Err())
+			return nil, fmt.Errorf("ask node %d for its configuration: %w", s.nodeID, ctx.Err())
 		}
 	}
 }

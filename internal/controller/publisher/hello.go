@@ -17,8 +17,10 @@ const maxSoftwareBytes = 16 << 10
 // handleHello records the PoP's high-water mark, and its software from the first message of its session, which in
 // version 0.1.0 is no hello.
 func (s *session) handleHello(hello *controlv1.Hello) error {
-	if highWaterMark := hello.GetHighWaterMark(); highWaterMark != nil && s.highWaterMarkKey.isAuthentic(highWaterMark) {
-		s.options.Cluster.ObserveHighWaterMark(convertHighWaterMark(highWaterMark))
+	for _, highWaterMark := range append(hello.GetReplacedHighWaterMarks(), hello.GetHighWaterMark()) {
+		if highWaterMark != nil && s.highWaterMarkKey.isAuthentic(highWaterMark) {
+			s.options.Cluster.ObserveHighWaterMark(convertHighWaterMark(highWaterMark))
+		}
 	}
 	if s.software.Load() != nil {
 		return nil

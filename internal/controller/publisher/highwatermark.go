@@ -18,11 +18,25 @@ func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []b
 	return mac.Sum(nil)
 }
 
+func (k highWaterMarkKey) computeLineageMAC(highWaterMark *controlv1.HighWaterMark) []byte {
+	mac, lineage := hmac.New(sha256.New, k[:]), highWaterMark.GetLineage()
+	fmt.Fprintf(mac, "lineage %x %d %d %d %d %d", highWaterMark.GetMac(),
+		lineage.GetWriteTerm(), lineage.GetWriteIndex(), lineage.GetWriteTermDigest(), lineage.GetFirstRevision(), lineage.GetTrackedNodeIdBounds())
+	return mac.Sum(nil)
+}
+
 func (k highWaterMarkKey) isAuthentic(highWaterMark *controlv1.HighWaterMark) bool {
-	return hmac.Equal(highWaterMark.GetMac(), k.computeMAC(highWaterMark))
+	return hmac.Equal(highWaterMark.GetMac(), k.computeMAC(highWaterMark)) &&
+		(highWaterMark.Lineage == nil || hmac.Equal(highWaterMark.LineageMac, k.computeLineageMAC(highWaterMark)))
+}
+
+func getLastWrite(lineage *controlv1.Lineage) store.WriteID {
+	return store.WriteID{Term: lineage.GetWriteTerm(), Index: lineage.GetWriteIndex(), TermDigest: lineage.GetWriteTermDigest()}
 }
 
 func convertHighWaterMark(highWaterMark *controlv1.HighWaterMark) store.HighWaterMark {
 	version := highWaterMark.ConfigVersion
-	return store.HighWaterMark{Generation: uint8(version.GetGeneration()), Term: highWaterMark.Term, Revision: version.GetRevision()}
+	return store.HighWaterMark{
+		Generation: uint8(version.GetGeneration()), Term: highWaterMark.Term, Revision: version.GetRevision(), LastWrite: getLastWrite(highWaterMark.Lineage),
+	}
 }

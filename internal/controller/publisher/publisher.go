@@ -36,13 +36,14 @@ type ConfigSource interface {
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
 	// PinState returns a function that gives the update from a version to the one that is current
-	// now, or nil if they are equal.
-	PinState() func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate
+	// now, or nil if they are equal. It also returns that version's lineage, without the write.
+	PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage)
 }
 
 // Cluster is implemented by *store.Store.
 type Cluster interface {
 	Members() []store.Member
+	GetLastWrite() store.WriteID
 	ObserveHighWaterMark(store.HighWaterMark)
 	CheckHighWaterMark(context.Context, store.HighWaterMark) error
 }
@@ -70,12 +71,15 @@ type Publisher struct {
 	options          Options
 	highWaterMarkKey highWaterMarkKey
 	signer           *configSigner
+	featureCache     featureCache
 	// fetchMutex allows one ConfigQuery per session at a time.
 	fetchMutex sync.Mutex
 
 	mutex sync.Mutex
 	// sessions is indexed by node ID.
 	sessions map[uint64]*session
+	// connections also has the sessions of nodes that are not enrolled.
+	connections map[*session]bool
 	// publication is nil unless this replica leads.
 	publication *publication
 	receipts    receipts
@@ -90,9 +94,9 @@ type publication struct {
 
 // New returns a publisher that does not lead.
 func New(options Options) *Publisher {
-	p := &Publisher{options: options, highWaterMarkKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}}
+	p := &Publisher{options: options, highWaterMarkKey: options.Authority.DeriveSecret("PoP witness"), sessions: map[uint64]*session{}, connections: map[*session]bool{}}
 	p.receipts.advanced = make(chan struct{})
-	p.signer = &configSigner{source: options.Config, authority: options.Authority, highWaterMarkKey: p.highWaterMarkKey, config: &revision.Config{}}
+	p.signer = &configSigner{source: options.Config, cluster: options.Cluster, authority: options.Authority, highWaterMarkKey: p.highWaterMarkKey, config: &revision.Config{}}
 	p.Collector = prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vasterline_controller_connected_pops",
 		Help: "PoPs that have a control connection to this replica.",

@@ -30,6 +30,8 @@ type configFrame struct {
 	base, target *controlv1.ConfigVersion
 	data         bytes.Buffer
 	usedFeatures []string
+	// writeIndex is that of the high-water mark. It also advances without a revision, as for a token.
+	writeIndex uint64
 }
 
 func (r *configRound) getFrame(base *controlv1.ConfigVersion) (*configFrame, error) {
@@ -45,6 +47,7 @@ func (r *configRound) getFrame(base *controlv1.ConfigVersion) (*configFrame, err
 		return nil, err
 	}
 	frame := &configFrame{base: base, target: message.Config.GetVersion(), usedFeatures: feature.ListUsed(update.GetPut()...)}
+	frame.writeIndex = message.HighWaterMark.GetLineage().GetWriteIndex()
 	if base.GetRevision() == 0 && len(update.GetPut()) >= minStagedObjectCount {
 		if _, err := protodelim.MarshalTo(&frame.data, &controlv1.ControllerMessage{Topology: extractTopology(update)}); err != nil {
 			return nil, err

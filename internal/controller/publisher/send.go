@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/controller/store"
-	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/transport"
@@ -39,7 +37,7 @@ func (s *session) sendUpdates(ctx context.Context) error {
 }
 
 func (s *session) sendPublication(latest *publication, confirmationID uint64) error {
-	if latest == nil {
+	if latest == nil || !s.isEnrolled.Load() {
 		return s.sendLeadership(store.Leadership{})
 	}
 	err := s.sendLeadership(latest.leadership)
@@ -74,14 +72,13 @@ func (s *session) sendLeadership(leadership store.Leadership) error {
 
 func (s *session) sendConfig(state *subscriber, round *configRound) error {
 	frame, err := round.getFrame(state.configVersion)
-	if err != nil || state.hasHighWaterMark && frame.target.Compare(frame.base) == 0 {
+	if err != nil || state.hasHighWaterMark && frame.target.Compare(frame.base) == 0 && frame.writeIndex <= state.writeIndex {
 		return err
 	}
-	// Version 0.1.0 would ignore the fields that it does not know.
-	if missing := feature.ListMissing(frame.usedFeatures, s.software.Load().GetFeatures()); len(missing) > 0 {
-		return fmt.Errorf("revision %d needs features that the PoP lacks: %v", frame.target.Revision, missing)
+	if err := s.checkFeatures(frame.usedFeatures); err != nil {
+		return err
 	}
-	state.configVersion, state.hasHighWaterMark = frame.target, true
+	state.configVersion, state.hasHighWaterMark, state.writeIndex = frame.target, true, frame.writeIndex
 	_, err = s.conn.Write(frame.data.Bytes())
 	return err
 }

@@ -25,6 +25,7 @@ import (
 const (
 	// maxPoPMessageBytes is over 100 times the size of a route table with 120 PoPs and 4 classes.
 	maxPoPMessageBytes = 8 << 20
+	maxHelloBytes      = 128 << 10
 	// maxReportGap is two report intervals. A longer gap means that the connection was interrupted.
 	maxReportGap      = time.Second
 	enrollmentTimeout = 10 * time.Second
@@ -46,6 +47,9 @@ type session struct {
 	cancel context.CancelCauseFunc
 	closed <-chan struct{}
 	wake   chan struct{}
+	// isEnrolled is set after pop and member. Until then the node receives only queries, and delivers only what the
+	// cluster has signed: a PoP that joined in a lost part of the history can prove that loss, and its revocations.
+	isEnrolled atomic.Bool
 	// software is nil until the first message.
 	software atomic.Pointer[vasterlinev1.Software]
 	// subscriber is stored by the receiver. Only the sender uses its fields.
@@ -73,6 +77,7 @@ type subscriber struct {
 	term             uint64
 	configVersion    *controlv1.ConfigVersion
 	hasHighWaterMark bool
+	writeIndex       uint64
 	confirmationID   uint64
 	table            *route.Table
 	replicas         *controlv1.ControllerMessage
@@ -83,18 +88,16 @@ func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
 	defer cancel(nil)
 	nodeID := transport.GetPeer(conn).NodeID
 	s := &session{
-		Publisher: p, conn: conn, nodeID: nodeID, pop: p.waitForPoP(ctx, nodeID), cancel: cancel,
+		Publisher: p, conn: conn, nodeID: nodeID, cancel: cancel,
 		wake: make(chan struct{}, 1), closed: ctx.Done(), certificate: transport.GetPeerCertificate(conn),
 		commands: make(chan *controlv1.ControllerMessage), heldConfigs: make(chan *controlv1.SignedConfig, 1),
 		handshakes: make(chan []byte, handshakeQueueSize),
 	}
-	if s.pop == 0 {
-		transport.Reject(conn, errNotEnrolled)
-		return
-	}
-	s.member = p.options.FindMember(nodeID).Index
-	defer p.registerSession(s)()
-	cause := transport.RunSession(ctx, conn, s.receiveMessages, s.sendUpdates)
+	p.mutex.Lock()
+	p.connections[s] = true
+	p.mutex.Unlock()
+	defer p.unregisterSession(s)
+	cause := transport.RunSession(ctx, conn, s.enrollSession, s.receiveMessages, s.sendUpdates)
 	p.options.Logger.Debug("PoP disconnected", "pop_id", s.pop, "cause", cause)
 }
 
@@ -116,19 +119,28 @@ func (p *Publisher) waitForPoP(ctx context.Context, nodeID uint64) wire.PoPID {
 	}
 }
 
-func (p *Publisher) registerSession(s *session) (unregister func()) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if previous := p.sessions[s.nodeID]; previous != nil {
+func (s *session) enrollSession(ctx context.Context) error {
+	if s.pop = s.waitForPoP(ctx, s.nodeID); s.pop == 0 {
+		return errNotEnrolled
+	}
+	s.member = s.options.FindMember(s.nodeID).Index
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous := s.sessions[s.nodeID]; previous != nil {
 		previous.cancel(errReplaced)
 	}
-	p.sessions[s.nodeID] = s
-	return func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.sessions[s.nodeID] == s {
-			delete(p.sessions, s.nodeID)
-		}
+	s.sessions[s.nodeID] = s
+	s.isEnrolled.Store(true)
+	s.wakeSender()
+	return nil
+}
+
+func (p *Publisher) unregisterSession(s *session) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.connections, s)
+	if p.sessions[s.nodeID] == s {
+		delete(p.sessions, s.nodeID)
 	}
 }
 
@@ -160,6 +172,12 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		if err := s.handleHello(message.GetHello()); err != nil {
 			return err
 		}
+		if config := message.GetHeldConfig(); config != nil {
+			s.handleHeldConfig(config)
+		}
+		if !s.isEnrolled.Load() {
+			continue
+		}
 		if subscription := message.GetSubscription(); subscription != nil {
 			if err := s.handleSubscription(ctx, subscription); err != nil {
 				return err
@@ -170,9 +188,6 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		}
 		if held := message.GetHeldVersion(); held.GetRevision() != 0 {
 			s.handleReceipt(wire.NewConfigVersion(held))
-		}
-		if config := message.GetHeldConfig(); config != nil {
-			s.handleHeldConfig(config)
 		}
 		if result := message.GetTraceResult(); result != nil {
 			s.handleTraceResult(result)
@@ -198,6 +213,8 @@ func (s *session) readMessage(reader *bufio.Reader, message *controlv1.PopMessag
 	options := protodelim.UnmarshalOptions{MaxSize: maxPoPMessageBytes}
 	if s.expectsSnapshot.Load() {
 		options.MaxSize = revision.MaxEncodedBytes
+	} else if !s.isEnrolled.Load() {
+		options.MaxSize = maxHelloBytes
 	}
 	return options.UnmarshalFrom(reader, message)
 }
@@ -209,6 +226,9 @@ func (s *session) handleSubscription(ctx context.Context, subscription *controlv
 		if err := s.options.Cluster.CheckHighWaterMark(ctx, convertHighWaterMark(highWaterMark)); err != nil {
 			return err
 		}
+	}
+	if err := s.checkStoredFeatures(); err != nil {
+		return err
 	}
 	next := &subscriber{term: subscription.Term, configVersion: subscription.ConfigVersion}
 	if subscription.InstalledRoutes != nil {

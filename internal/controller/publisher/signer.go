@@ -3,6 +3,8 @@ package publisher
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/pki"
@@ -12,6 +14,7 @@ import (
 // configSigner keeps the hash tree of the committed configuration, and signs each published revision once.
 type configSigner struct {
 	source           ConfigSource
+	cluster          Cluster
 	authority        *pki.Authority
 	highWaterMarkKey highWaterMarkKey
 
@@ -25,8 +28,10 @@ type configSigner struct {
 func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*controlv1.ControllerMessage, *vasterlinev1.ConfigUpdate, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	getUpdateSince := s.source.PinState()
-	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term); err != nil {
+	getUpdateSince, lineage := s.source.PinState()
+	lastWrite := s.cluster.GetLastWrite() // After PinState, so that it covers that revision.
+	lineage.WriteTerm, lineage.WriteIndex, lineage.WriteTermDigest = lastWrite.Term, lastWrite.Index, lastWrite.TermDigest
+	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term, lineage); err != nil {
 		return nil, nil, err
 	}
 	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, HighWaterMark: s.highWaterMark}
@@ -40,7 +45,7 @@ func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*
 }
 
 // signRevision applies step, which may be nil, and signs the result with a high-water mark of term.
-func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64) error {
+func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64, lineage *controlv1.Lineage) error {
 	next := s.config
 	if step != nil {
 		encoded, err := revision.EncodeUpdate(step)
@@ -50,11 +55,12 @@ func (s *configSigner) signRevision(step *vasterlinev1.ConfigUpdate, term uint64
 		if next, err = next.ApplyUpdate(encoded); err != nil {
 			return err
 		}
-	} else if s.highWaterMark.GetTerm() == term {
+	} else if s.highWaterMark.GetTerm() == term && proto.Equal(s.highWaterMark.GetLineage(), lineage) {
 		return nil
 	}
-	highWaterMark := &controlv1.HighWaterMark{ConfigVersion: next.BuildHeader().GetVersion(), Term: term}
+	highWaterMark := &controlv1.HighWaterMark{ConfigVersion: next.BuildHeader().GetVersion(), Term: term, Lineage: lineage}
 	highWaterMark.Mac = s.highWaterMarkKey.computeMAC(highWaterMark)
+	highWaterMark.LineageMac = s.highWaterMarkKey.computeLineageMAC(highWaterMark)
 	next, err := next.Sign(s.authority, highWaterMark)
 	if err == nil {
 		s.config, s.highWaterMark = next, highWaterMark

@@ -51,7 +51,9 @@ func (c *clusterState) applyAdoption(payload []byte) (*Seed, error) {
 		return nil, err
 	}
 	h := &c.History
-	h.LastWrite, h.AdoptedTermEnds = offer.History.LastWrite, offer.History.listTermEnds()
+	// A PoP's high-water mark may still name an entry of a log that was adopted earlier.
+	termEnds := slices.Concat(offer.History.AdoptedTermEnds, offer.History.listTermEnds())
+	h.LastWrite, h.AdoptedTermEnds = offer.History.LastWrite, slices.DeleteFunc(termEnds, func(end entryID) bool { return end.Term < h.FirstTerm })
 	h.LastWriteIndex, h.AdoptionIndex = h.Last.Index, h.Last.Index
 	if c.Fence != nil && c.Fence.Generation == c.Generation && c.Fence.Revision <= offer.Revision {
 		c.Fence = nil

@@ -43,16 +43,30 @@ func Restore(directories Directories, seed Seed) (uint8, error) {
 		return 0, err
 	}
 	defer d.close()
-	cluster, _, _, err := d.replayLog()
+	if seed.Generation, err = d.selectGeneration(stored, seed.Generation); err != nil {
+		return 0, err
+	}
+	return seed.Generation, d.storeSeed(seed)
+}
+
+// SelectGeneration returns the generation that Restore gives to a backup of backupGeneration.
+func SelectGeneration(directories Directories, backupGeneration uint8) (uint8, error) {
+	d, stored, err := openDisk(directories)
 	if err != nil {
 		return 0, err
 	}
-	highest := max(seed.Generation, stored.Generation, cluster.getHighestGeneration())
+	defer d.close()
+	return d.selectGeneration(stored, backupGeneration)
+}
+
+func (d *disk) selectGeneration(stored marker, backupGeneration uint8) (uint8, error) {
+	cluster, _, _, logErr := d.replayLog()
+	supersedingGeneration, err := d.readSupersedingGeneration()
+	highest := max(backupGeneration, stored.Generation, cluster.getHighestGeneration(), supersedingGeneration)
 	if highest == math.MaxUint8 {
 		return 0, fmt.Errorf("cannot restore: generation %d is the limit", highest)
 	}
-	seed.Generation = highest + 1
-	return seed.Generation, d.storeSeed(seed)
+	return highest + 1, errors.Join(logErr, err)
 }
 
 // storeSeed replaces the log with a committed snapshot at term 1, index 1.
@@ -66,7 +80,7 @@ func (d *disk) storeSeed(seed Seed) error {
 		return err
 	}
 	d.clearMemory()
-	snapshot := buildSnapshot(first, first, clusterState{Generation: seed.Generation, Membership: members}, seed.State)
+	snapshot := buildSnapshot(first, first, clusterState{Generation: seed.Generation, FirstRevision: seed.FirstRevision, Membership: members}, seed.State)
 	batch := diskBatch{marker: newMarker(seed.Generation), messages: []*raftpb.Message{{Snapshot: snapshot, Term: &first, Commit: &first}}}
 	batch.marker.IsComplete = true
 	return d.storeBatch(batch)
@@ -138,7 +152,11 @@ func WriteOfflineBackup(directories Directories, machine StateMachine, writer io
 // describeDataLoss returns the evidence that the loaded log lacks acknowledged writes, or "" if there is none.
 func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 	isBehind := d.position.compareLog(stored.Floor) < 0
-	switch {
+	switch supersedingGeneration, err := d.readSupersedingGeneration(); {
+	case err != nil:
+		return err.Error()
+	case cluster.Generation < supersedingGeneration:
+		return fmt.Sprintf("the cluster was restored to generation %d without it", supersedingGeneration)
 	case cluster.Generation < stored.Generation:
 		return fmt.Sprintf("%s has generation %d, expected %d", d.getLogPath(), cluster.Generation, stored.Generation)
 	case isBehind && d.hasInvalidTail:
@@ -147,6 +165,8 @@ func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 		return fmt.Sprintf("%s is rolled back to index %d, expected entries up to index %d", d.getLogPath(), d.position.LogIndex, stored.Floor.LogIndex)
 	case !stored.IsComplete:
 		return d.markerFile.Name() + " was lost or rolled back"
+	case stored.FileID != "" && stored.FileID != d.markerFileID:
+		return d.markerFile.Name() + " is a copy, which may be old"
 	case cluster.Fence != nil:
 		return "the cluster is fenced"
 	}

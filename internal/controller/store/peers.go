@@ -170,7 +170,7 @@ func (s *Store) buildFrameHeader(recipientID uint64) frameHeader {
 }
 
 func (s *Store) receiveHello(id uint64, received *hello) {
-	if !s.checkGeneration(id, received.Generation) {
+	if !s.checkGeneration(received.Generation) {
 		return
 	}
 	s.updatePeers(received.Membership)
@@ -192,6 +192,9 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 
 func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 	p, message := s.peers[id], received.message
+	if p == nil && origin.Generation < s.marker.Generation {
+		s.announceGeneration(id, origin)
+	}
 	if p == nil || origin.Generation != s.marker.Generation {
 		return
 	}

@@ -51,7 +51,7 @@ func (s *Store) submitProposals() {
 	term := s.node.BasicStatus().GetTerm()
 	var batch []*proposal
 	batchSize := 0
-	isHighWaterMarkAhead := s.isHighWaterMarkAhead(s.getHighestHighWaterMark(), s.cluster.Generation, term)
+	isHighWaterMarkAhead := len(s.listPendingHighWaterMarks()) > 0
 	for _, p := range s.queued {
 		if isHighWaterMarkAhead && p.needsHighWaterMarkCheck {
 			p.done <- outcome{err: errHighWaterMarkAhead}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -90,22 +89,6 @@ func (s *Store) adoptHighestTerm() position {
 	s.marker.Floor.Term, s.marker.Floor.Vote, s.nextBatch.isMarkerDirty = highest.Term, s.options.ID, true
 	s.advanceTerm(highest.Term)
 	return highest
-}
-
-// checkGeneration reports whether a peer belongs to this replica's generation.
-func (s *Store) checkGeneration(peerID uint64, generation uint8) bool {
-	if generation <= s.marker.Generation {
-		return generation == s.marker.Generation
-	}
-	if s.hasState {
-		s.stop(fmt.Errorf("replica %d was restored to generation %d, but this replica has generation %d: to rejoin, empty its data directory %s",
-			peerID, generation, s.marker.Generation, s.options.Directories.Data))
-		return false
-	}
-	s.marker, s.nextBatch.isMarkerDirty = newMarker(generation), true
-	s.storeHello(membership{})
-	s.updatePeers(membership{})
-	return true
 }
 
 // admitMessage decides whether Raft receives a peer's message, and corrects what a rollback made false.

@@ -21,6 +21,8 @@ type clusterState struct {
 	Generation uint8      `json:"generation"`
 	Membership membership `json:"membership"`
 	History    history    `json:"history"`
+	// FirstRevision is that of the Seed.
+	FirstRevision uint64 `json:"first_revision,omitempty"`
 	// Fence is nil unless the cluster has lost data.
 	Fence *fence `json:"fence,omitempty"`
 }

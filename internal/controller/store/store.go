@@ -33,8 +33,9 @@ type Store struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 
-	highWaterMarkMutex   sync.Mutex
-	highestHighWaterMark HighWaterMark
+	highWaterMarks
+	// generationAnnouncements has the IDs for which announceGeneration is running.
+	generationAnnouncements sync.Map
 
 	// The remaining fields belong to the event loop.
 	node  *raft.RawNode
@@ -95,7 +96,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) loadState() error {
-	if err := s.checkMarker(); err != nil {
+	if err := errors.Join(s.checkMarker(), s.checkSuperseded()); err != nil {
 		return err
 	}
 	snapshot, cluster, state, err := s.disk.loadSnapshot()
@@ -116,6 +117,7 @@ func (s *Store) loadState() error {
 	}
 	s.cluster, s.snapshotSize = cluster, len(state)
 	s.appliedTerm, s.appliedIndex = snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex()
+	s.publishCluster()
 	s.storeHello(cluster.Membership)
 	s.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        s.options.ID,
@@ -183,6 +185,7 @@ func (s *Store) runEventLoop(machineTasks chan<- func()) {
 			s.handleReady(s.node.Ready())
 		}
 		s.startDiskBatch()
+		s.publishCluster()
 
 		var taskReceiver chan<- func()
 		var task func()

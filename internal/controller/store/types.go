@@ -63,8 +63,10 @@ type Directories struct {
 // Seed is the initial content of a cluster.
 type Seed struct {
 	Generation uint8
-	Members    []Member
-	State      []byte
+	// FirstRevision is the revision of State in a restore. It exceeds those of all earlier restores.
+	FirstRevision uint64
+	Members       []Member
+	State         []byte
 }
 
 // Leadership identifies one period of leadership. No two periods in a cluster have the same value,
@@ -79,7 +81,12 @@ type HighWaterMark struct {
 	Generation uint8  `json:"generation"`
 	Term       uint64 `json:"term"`
 	Revision   uint64 `json:"revision"`
+	// LastWrite is zero if version 0.2.0 or earlier issued the high-water mark.
+	LastWrite WriteID `json:"last_write,omitzero"`
 }
+
+// WriteID identifies a committed write, and with it all earlier ones.
+type WriteID entryID
 
 // Options configures a replica. Software, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
 type Options struct {

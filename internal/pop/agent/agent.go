@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,7 +55,8 @@ type Agent struct {
 	options Options
 	storage *storage
 	// replicaUpdates carries each new member list to Run.
-	replicaUpdates chan []*controlv1.ReplicaEndpoint
+	replicaUpdates     chan []*controlv1.ReplicaEndpoint
+	replicaCorrections chan replicaCorrection
 	// config is what the node has. It changes under mutex.
 	config atomic.Pointer[revision.Config]
 	// claimedConfig also changes under mutex.
@@ -66,9 +68,12 @@ type Agent struct {
 	// mutex also serializes the updates of the node.
 	mutex sync.Mutex
 	// leader is the only session whose updates are applied.
-	leader        *session
-	table         *route.Table
-	highWaterMark *controlv1.HighWaterMark
+	leader                 *session
+	table                  *route.Table
+	highWaterMark          *controlv1.HighWaterMark
+	replacedHighWaterMarks []*controlv1.HighWaterMark
+	// supersededConfig is the content of supersededFile, or nil.
+	supersededConfig *revision.Config
 	// receiptRequested is closed and replaced at each request.
 	receiptRequested chan struct{}
 	// needsSnapshot is set when the leader encodes the held objects differently, as another build may.
@@ -79,6 +84,7 @@ type Agent struct {
 func New(options Options) *Agent {
 	a := &Agent{options: options, storage: newStorage(options), replicaUpdates: make(chan []*controlv1.ReplicaEndpoint)}
 	a.confirmationRequests, a.receiptRequested = make(chan struct{}, 1), make(chan struct{})
+	a.replicaCorrections, a.supersededConfig = make(chan replicaCorrection), a.storage.loadSupersededConfig()
 	a.config.Store(&revision.Config{})
 	if err := a.restoreState(); err != nil {
 		options.Logger.Warn("stored state is unusable; waiting for the controller", "error", err)
@@ -136,9 +142,29 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case replicas = <-a.replicaUpdates:
 			a.storage.storeReplicas(replicas)
+		case correction := <-a.replicaCorrections:
+			replicas = correction.correctList(replicas)
 		case <-ctx.Done():
 		}
 	}
+}
+
+// replicaCorrection reports that another replica of the cluster has a known one's address. A host that is
+// restored from a backup takes the ID that its name had at that time.
+type replicaCorrection struct{ expectedID, actualID uint64 }
+
+// correctList never lists a replica twice, because two connections to it would keep replacing each other.
+func (c replicaCorrection) correctList(replicas []*controlv1.ReplicaEndpoint) []*controlv1.ReplicaEndpoint {
+	corrected := slices.Clone(replicas)
+	for index, replica := range replicas {
+		switch replica.Id {
+		case c.actualID:
+			return replicas
+		case c.expectedID:
+			corrected[index] = &controlv1.ReplicaEndpoint{Id: c.actualID, Addresses: replica.Addresses}
+		}
+	}
+	return corrected
 }
 
 func (a *Agent) dialReplica(ctx context.Context, replica *controlv1.ReplicaEndpoint) (net.Conn, error) {
@@ -156,6 +182,8 @@ func (a *Agent) maintainConnection(ctx context.Context, replica *controlv1.Repli
 		conn, err := a.dialReplica(ctx, replica)
 		if err == nil {
 			err = a.runSession(ctx, conn, logger)
+		} else if mismatch, ok := errors.AsType[*transport.IdentityError](err); ok && mismatch.Actual.Role == pki.RoleController {
+			_ = sendValue(ctx, a.replicaCorrections, replicaCorrection{replica.Id, mismatch.Actual.NodeID})
 		}
 		if ctx.Err() == nil {
 			errorLog.Do(func() { logger.Warn("no connection to the replica", "error", err) })

@@ -35,6 +35,7 @@ func (a *Agent) AdoptConfig(config *revision.Config) error {
 	if err != nil || !config.Version().IsAfter(a.GetConfig().Version()) {
 		return err
 	}
+	a.retainHighWaterMark(highWaterMark)
 	err = a.replaceConfig(config, highWaterMark)
 	a.claimConfig(a.GetConfig())
 	return err
@@ -63,6 +64,7 @@ func (a *Agent) replaceConfig(config *revision.Config, highWaterMark *controlv1.
 			return err
 		}
 	}
+	a.retainSupersededConfig(previous, highWaterMark)
 	a.config.Store(config)
 	a.highWaterMark = highWaterMark
 	a.storage.storeConfig(config, difference, highWaterMark)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,9 @@ type testCluster struct {
 	sentBytes, receivedBytes [256]atomic.Int64
 	isFirstProviderDown      atomic.Bool
 	lastHighWaterMark        atomic.Pointer[store.HighWaterMark]
+	lastWrite                atomic.Pointer[store.WriteID]
+	firstRevision            atomic.Uint64
+	observedWrites           sync.Map
 
 	mutex   sync.Mutex
 	sites   []*vasterlinev1.Object
@@ -96,7 +100,7 @@ func (c *testCluster) Changed() <-chan struct{} {
 	return c.changed
 }
 
-func (c *testCluster) PinState() func(uint32, uint64) *vasterlinev1.ConfigUpdate {
+func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sites := c.sites
@@ -105,7 +109,11 @@ func (c *testCluster) PinState() func(uint32, uint64) *vasterlinev1.ConfigUpdate
 			return nil
 		}
 		return &vasterlinev1.ConfigUpdate{Revision: uint64(len(sites)), Full: revision == 0, Put: sites[revision:]}
-	}
+	}, &controlv1.Lineage{FirstRevision: c.firstRevision.Load()}
+}
+
+func (c *testCluster) GetLastWrite() store.WriteID {
+	return *cmp.Or(c.lastWrite.Load(), &store.WriteID{})
 }
 
 func (c *testCluster) Members() []store.Member {
@@ -114,7 +122,9 @@ func (c *testCluster) Members() []store.Member {
 	return slices.Clone(c.members)
 }
 
-func (*testCluster) ObserveHighWaterMark(store.HighWaterMark) {}
+func (c *testCluster) ObserveHighWaterMark(highWaterMark store.HighWaterMark) {
+	c.observedWrites.Store(highWaterMark.LastWrite, nil)
+}
 
 func (c *testCluster) CheckHighWaterMark(_ context.Context, highWaterMark store.HighWaterMark) error {
 	c.lastHighWaterMark.Store(&highWaterMark)

@@ -163,10 +163,7 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 		return nil
 	}
 	if message.ConfigQuery != nil {
-		held := s.GetConfig().BuildHeader()
-		if message.ConfigQuery.WithObjects {
-			held = s.GetConfig().BuildUpdate(wire.ConfigVersion{})
-		}
+		held := s.answerConfigQuery(message.ConfigQuery)
 		return sendValue(ctx, s.replies, &controlv1.PopMessage{Kind: &controlv1.PopMessage_HeldConfig{HeldConfig: held}})
 	}
 	if message.Leadership == nil {

@@ -234,8 +234,10 @@ type Hello struct {
 	Software *v1.Software `protobuf:"bytes,1,opt,name=software,proto3" json:"software,omitempty"`
 	// The newest that the PoP has received.
 	HighWaterMark *HighWaterMark `protobuf:"bytes,2,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those that a peer's revision from another term has replaced. That revision may follow a rollback.
+	ReplacedHighWaterMarks []*HighWaterMark `protobuf:"bytes,3,rep,name=replaced_high_water_marks,json=replacedHighWaterMarks,proto3" json:"replaced_high_water_marks,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -278,6 +280,13 @@ func (x *Hello) GetSoftware() *v1.Software {
 func (x *Hello) GetHighWaterMark() *HighWaterMark {
 	if x != nil {
 		return x.HighWaterMark
+	}
+	return nil
+}
+
+func (x *Hello) GetReplacedHighWaterMarks() []*HighWaterMark {
+	if x != nil {
+		return x.ReplacedHighWaterMarks
 	}
 	return nil
 }
@@ -509,10 +518,14 @@ func (x *ControllerMessage) GetRequestsReceipt() bool {
 
 // ConfigQuery asks a PoP for the version and signature of its configuration.
 type ConfigQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WithObjects   bool                   `protobuf:"varint,1,opt,name=with_objects,json=withObjects,proto3" json:"with_objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WithObjects bool                   `protobuf:"varint,1,opt,name=with_objects,json=withObjects,proto3" json:"with_objects,omitempty"`
+	// Asks for the configuration that a restore has superseded, if the PoP retains one.
+	PrefersSuperseded bool `protobuf:"varint,2,opt,name=prefers_superseded,json=prefersSuperseded,proto3" json:"prefers_superseded,omitempty"`
+	// The PoP first discards a superseded configuration of this version.
+	DiscardVersion *ConfigVersion `protobuf:"bytes,3,opt,name=discard_version,json=discardVersion,proto3" json:"discard_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfigQuery) Reset() {
@@ -550,6 +563,20 @@ func (x *ConfigQuery) GetWithObjects() bool {
 		return x.WithObjects
 	}
 	return false
+}
+
+func (x *ConfigQuery) GetPrefersSuperseded() bool {
+	if x != nil {
+		return x.PrefersSuperseded
+	}
+	return false
+}
+
+func (x *ConfigQuery) GetDiscardVersion() *ConfigVersion {
+	if x != nil {
+		return x.DiscardVersion
+	}
+	return nil
 }
 
 type TraceCommand struct {
@@ -786,7 +813,11 @@ type HighWaterMark struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// HMAC-SHA256 under a key that only replicas have, so that a PoP cannot fence the cluster with a
 	// false claim.
-	Mac           []byte `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
+	Mac []byte `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
+	// Absent from version 0.2.0, which verifies only `mac`.
+	Lineage *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Covers `mac` and `lineage`.
+	LineageMac    []byte `protobuf:"bytes,5,opt,name=lineage_mac,json=lineageMac,proto3" json:"lineage_mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +873,100 @@ func (x *HighWaterMark) GetMac() []byte {
 	return nil
 }
 
+func (x *HighWaterMark) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *HighWaterMark) GetLineageMac() []byte {
+	if x != nil {
+		return x.LineageMac
+	}
+	return nil
+}
+
+// Lineage identifies the history that has led to a revision.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A committed log entry at or after that of the revision, and the hash of the first entry of its term.
+	WriteTerm       uint64 `protobuf:"varint,1,opt,name=write_term,json=writeTerm,proto3" json:"write_term,omitempty"`
+	WriteIndex      uint64 `protobuf:"varint,2,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
+	WriteTermDigest uint64 `protobuf:"fixed64,3,opt,name=write_term_digest,json=writeTermDigest,proto3" json:"write_term_digest,omitempty"`
+	// The revision at which the last restore began, or 0.
+	FirstRevision uint64 `protobuf:"varint,4,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	// The node IDs that are revoked unless the revision has them, as the increasing bounds of half-open ranges.
+	TrackedNodeIdBounds []uint64 `protobuf:"varint,5,rep,packed,name=tracked_node_id_bounds,json=trackedNodeIdBounds,proto3" json:"tracked_node_id_bounds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lineage) GetWriteTerm() uint64 {
+	if x != nil {
+		return x.WriteTerm
+	}
+	return 0
+}
+
+func (x *Lineage) GetWriteIndex() uint64 {
+	if x != nil {
+		return x.WriteIndex
+	}
+	return 0
+}
+
+func (x *Lineage) GetWriteTermDigest() uint64 {
+	if x != nil {
+		return x.WriteTermDigest
+	}
+	return 0
+}
+
+func (x *Lineage) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
+func (x *Lineage) GetTrackedNodeIdBounds() []uint64 {
+	if x != nil {
+		return x.TrackedNodeIdBounds
+	}
+	return nil
+}
+
 type ReplicaEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -853,7 +978,7 @@ type ReplicaEndpoint struct {
 
 func (x *ReplicaEndpoint) Reset() {
 	*x = ReplicaEndpoint{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +990,7 @@ func (x *ReplicaEndpoint) String() string {
 func (*ReplicaEndpoint) ProtoMessage() {}
 
 func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[10]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1003,7 @@ func (x *ReplicaEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEndpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaEndpoint) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaEndpoint) GetId() uint64 {
@@ -909,7 +1034,7 @@ type Enrollment struct {
 
 func (x *Enrollment) Reset() {
 	*x = Enrollment{}
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1046,7 @@ func (x *Enrollment) String() string {
 func (*Enrollment) ProtoMessage() {}
 
 func (x *Enrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_session_proto_msgTypes[11]
+	mi := &file_vasterline_control_v1_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1059,7 @@ func (x *Enrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
 func (*Enrollment) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{11}
+	return file_vasterline_control_v1_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Enrollment) GetFormatVersion() uint32 {
@@ -980,10 +1105,11 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x05hello\x18\x1e \x01(\v2\x1c.vasterline.control.v1.HelloH\x00R\x05hello\x12'\n" +
 	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12G\n" +
 	"\fheld_version\x18\x16 \x01(\v2$.vasterline.control.v1.ConfigVersionR\vheldVersionB\x06\n" +
-	"\x04kind\"\x8a\x01\n" +
+	"\x04kind\"\xeb\x01\n" +
 	"\x05Hello\x123\n" +
 	"\bsoftware\x18\x01 \x01(\v2\x17.vasterline.v1.SoftwareR\bsoftware\x12L\n" +
-	"\x0fhigh_water_mark\x18\x02 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\x8c\x02\n" +
+	"\x0fhigh_water_mark\x18\x02 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\x12_\n" +
+	"\x19replaced_high_water_marks\x18\x03 \x03(\v2$.vasterline.control.v1.HighWaterMarkR\x16replacedHighWaterMarks\"\x8c\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
@@ -1005,9 +1131,11 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\fconfig_query\x18\x14 \x01(\v2\".vasterline.control.v1.ConfigQueryR\vconfigQuery\x12'\n" +
 	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12\x1c\n" +
 	"\thandshake\x18\x16 \x01(\fR\thandshake\x12)\n" +
-	"\x10requests_receipt\x18\x17 \x01(\bR\x0frequestsReceipt\"0\n" +
+	"\x10requests_receipt\x18\x17 \x01(\bR\x0frequestsReceipt\"\xae\x01\n" +
 	"\vConfigQuery\x12!\n" +
-	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\"U\n" +
+	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\x12-\n" +
+	"\x12prefers_superseded\x18\x02 \x01(\bR\x11prefersSuperseded\x12M\n" +
+	"\x0fdiscard_version\x18\x03 \x01(\v2$.vasterline.control.v1.ConfigVersionR\x0ediscardVersion\"U\n" +
 	"\fTraceCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.vasterline.v1.TraceRequestR\arequest\"\x84\x02\n" +
@@ -1032,11 +1160,22 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x82\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xdd\x01\n" +
 	"\rHighWaterMark\x12K\n" +
 	"\x0econfig_version\x18\x01 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03mac\x18\x03 \x01(\fR\x03mac\"?\n" +
+	"\x03mac\x18\x03 \x01(\fR\x03mac\x128\n" +
+	"\alineage\x18\x04 \x01(\v2\x1e.vasterline.control.v1.LineageR\alineage\x12\x1f\n" +
+	"\vlineage_mac\x18\x05 \x01(\fR\n" +
+	"lineageMac\"\xd1\x01\n" +
+	"\aLineage\x12\x1d\n" +
+	"\n" +
+	"write_term\x18\x01 \x01(\x04R\twriteTerm\x12\x1f\n" +
+	"\vwrite_index\x18\x02 \x01(\x04R\n" +
+	"writeIndex\x12*\n" +
+	"\x11write_term_digest\x18\x03 \x01(\x06R\x0fwriteTermDigest\x12%\n" +
+	"\x0efirst_revision\x18\x04 \x01(\x04R\rfirstRevision\x123\n" +
+	"\x16tracked_node_id_bounds\x18\x05 \x03(\x04R\x13trackedNodeIdBounds\"?\n" +
 	"\x0fReplicaEndpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xa2\x01\n" +
@@ -1060,7 +1199,7 @@ func file_vasterline_control_v1_session_proto_rawDescGZIP() []byte {
 }
 
 var file_vasterline_control_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_vasterline_control_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_vasterline_control_v1_session_proto_goTypes = []any{
 	(TraceResult_IngressRole)(0), // 0: vasterline.control.v1.TraceResult.IngressRole
 	(*PopMessage)(nil),           // 1: vasterline.control.v1.PopMessage
@@ -1073,47 +1212,51 @@ var file_vasterline_control_v1_session_proto_goTypes = []any{
 	(*Leadership)(nil),           // 8: vasterline.control.v1.Leadership
 	(*ConfigVersion)(nil),        // 9: vasterline.control.v1.ConfigVersion
 	(*HighWaterMark)(nil),        // 10: vasterline.control.v1.HighWaterMark
-	(*ReplicaEndpoint)(nil),      // 11: vasterline.control.v1.ReplicaEndpoint
-	(*Enrollment)(nil),           // 12: vasterline.control.v1.Enrollment
-	(*Report)(nil),               // 13: vasterline.control.v1.Report
-	(*SignedConfig)(nil),         // 14: vasterline.control.v1.SignedConfig
-	(*v1.Software)(nil),          // 15: vasterline.v1.Software
-	(*RouteUpdate)(nil),          // 16: vasterline.control.v1.RouteUpdate
-	(*v1.ConfigUpdate)(nil),      // 17: vasterline.v1.ConfigUpdate
-	(*v1.TraceRequest)(nil),      // 18: vasterline.v1.TraceRequest
-	(*v1.TraceResponse)(nil),     // 19: vasterline.v1.TraceResponse
+	(*Lineage)(nil),              // 11: vasterline.control.v1.Lineage
+	(*ReplicaEndpoint)(nil),      // 12: vasterline.control.v1.ReplicaEndpoint
+	(*Enrollment)(nil),           // 13: vasterline.control.v1.Enrollment
+	(*Report)(nil),               // 14: vasterline.control.v1.Report
+	(*SignedConfig)(nil),         // 15: vasterline.control.v1.SignedConfig
+	(*v1.Software)(nil),          // 16: vasterline.v1.Software
+	(*RouteUpdate)(nil),          // 17: vasterline.control.v1.RouteUpdate
+	(*v1.ConfigUpdate)(nil),      // 18: vasterline.v1.ConfigUpdate
+	(*v1.TraceRequest)(nil),      // 19: vasterline.v1.TraceRequest
+	(*v1.TraceResponse)(nil),     // 20: vasterline.v1.TraceResponse
 }
 var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	3,  // 0: vasterline.control.v1.PopMessage.subscription:type_name -> vasterline.control.v1.Subscription
-	13, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
+	14, // 1: vasterline.control.v1.PopMessage.report:type_name -> vasterline.control.v1.Report
 	7,  // 2: vasterline.control.v1.PopMessage.trace_result:type_name -> vasterline.control.v1.TraceResult
-	14, // 3: vasterline.control.v1.PopMessage.held_config:type_name -> vasterline.control.v1.SignedConfig
+	15, // 3: vasterline.control.v1.PopMessage.held_config:type_name -> vasterline.control.v1.SignedConfig
 	2,  // 4: vasterline.control.v1.PopMessage.hello:type_name -> vasterline.control.v1.Hello
 	9,  // 5: vasterline.control.v1.PopMessage.held_version:type_name -> vasterline.control.v1.ConfigVersion
-	15, // 6: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
+	16, // 6: vasterline.control.v1.Hello.software:type_name -> vasterline.v1.Software
 	10, // 7: vasterline.control.v1.Hello.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	9,  // 8: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	16, // 9: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
-	10, // 10: vasterline.control.v1.Subscription.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	8,  // 11: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
-	14, // 12: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
-	9,  // 13: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
-	10, // 14: vasterline.control.v1.ControllerMessage.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
-	16, // 15: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
-	11, // 16: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	6,  // 17: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
-	17, // 18: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
-	5,  // 19: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
-	18, // 20: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
-	19, // 21: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
-	0,  // 22: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	9,  // 23: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	11, // 24: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 8: vasterline.control.v1.Hello.replaced_high_water_marks:type_name -> vasterline.control.v1.HighWaterMark
+	9,  // 9: vasterline.control.v1.Subscription.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	17, // 10: vasterline.control.v1.Subscription.installed_routes:type_name -> vasterline.control.v1.RouteUpdate
+	10, // 11: vasterline.control.v1.Subscription.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
+	8,  // 12: vasterline.control.v1.ControllerMessage.leadership:type_name -> vasterline.control.v1.Leadership
+	15, // 13: vasterline.control.v1.ControllerMessage.config:type_name -> vasterline.control.v1.SignedConfig
+	9,  // 14: vasterline.control.v1.ControllerMessage.config_base:type_name -> vasterline.control.v1.ConfigVersion
+	10, // 15: vasterline.control.v1.ControllerMessage.high_water_mark:type_name -> vasterline.control.v1.HighWaterMark
+	17, // 16: vasterline.control.v1.ControllerMessage.routes:type_name -> vasterline.control.v1.RouteUpdate
+	12, // 17: vasterline.control.v1.ControllerMessage.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	6,  // 18: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
+	18, // 19: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
+	5,  // 20: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
+	9,  // 21: vasterline.control.v1.ConfigQuery.discard_version:type_name -> vasterline.control.v1.ConfigVersion
+	19, // 22: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
+	20, // 23: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
+	0,  // 24: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
+	9,  // 25: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	11, // 26: vasterline.control.v1.HighWaterMark.lineage:type_name -> vasterline.control.v1.Lineage
+	12, // 27: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_session_proto_init() }
@@ -1137,7 +1280,7 @@ func file_vasterline_control_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_session_proto_rawDesc), len(file_vasterline_control_v1_session_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

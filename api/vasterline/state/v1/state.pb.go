@@ -357,18 +357,84 @@ func (x *PendingRestore) GetLastNodeId() uint64 {
 	return 0
 }
 
-// FinishRestore revokes nodes and ends a PendingRestore.
+// Restore describes the last restore in the history of a state.
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstRevision uint64                 `protobuf:"varint,1,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	// The PoPs' revocations are not adopted.
+	IsForced bool `protobuf:"varint,2,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	// The node IDs that restores have skipped and that are not known to be revoked, as the increasing
+	// bounds of half-open ranges.
+	UntrackedNodeIdBounds []uint64 `protobuf:"varint,3,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Restore) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
+func (x *Restore) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
+func (x *Restore) GetUntrackedNodeIdBounds() []uint64 {
+	if x != nil {
+		return x.UntrackedNodeIdBounds
+	}
+	return nil
+}
+
+// FinishRestore revokes nodes and ends a PendingRestore. It is repeated for a PoP that connects later.
 type FinishRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
 	RevokedNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=revoked_node_ids,json=revokedNodeIds,proto3" json:"revoked_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The revoked part of Restore.untracked_node_id_bounds, in the same form.
+	RevokedNodeIdBounds []uint64 `protobuf:"varint,2,rep,packed,name=revoked_node_id_bounds,json=revokedNodeIdBounds,proto3" json:"revoked_node_id_bounds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +446,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[3]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,12 +459,19 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FinishRestore) GetRevokedNodeIds() []uint64 {
 	if x != nil {
 		return x.RevokedNodeIds
+	}
+	return nil
+}
+
+func (x *FinishRestore) GetRevokedNodeIdBounds() []uint64 {
+	if x != nil {
+		return x.RevokedNodeIdBounds
 	}
 	return nil
 }
@@ -414,7 +487,7 @@ type TokenId struct {
 
 func (x *TokenId) Reset() {
 	*x = TokenId{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +499,7 @@ func (x *TokenId) String() string {
 func (*TokenId) ProtoMessage() {}
 
 func (x *TokenId) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +512,7 @@ func (x *TokenId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenId.ProtoReflect.Descriptor instead.
 func (*TokenId) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenId) GetName() string {
@@ -479,7 +552,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +564,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +577,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetRequestKey() []byte {
@@ -585,13 +658,15 @@ type Snapshot struct {
 	// Absent while a replica may run version 0.1.0.
 	Inventory      *Inventory      `protobuf:"bytes,30,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	PendingRestore *PendingRestore `protobuf:"bytes,31,opt,name=pending_restore,json=pendingRestore,proto3" json:"pending_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless version 0.3.0 or later has restored the state.
+	LastRestore   *Restore `protobuf:"bytes,40,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +678,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +691,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetFormatVersion() uint32 {
@@ -696,6 +771,13 @@ func (x *Snapshot) GetPendingRestore() *PendingRestore {
 	return nil
 }
 
+func (x *Snapshot) GetLastRestore() *Restore {
+	if x != nil {
+		return x.LastRestore
+	}
+	return nil
+}
+
 // Backup is a backup file. It is enough to rebuild the cluster on an empty host.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +795,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +807,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +820,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backup) GetFormatVersion() uint32 {
@@ -806,9 +888,14 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x0ePendingRestore\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\flast_node_id\x18\x02 \x01(\x04R\n" +
-	"lastNodeId\"9\n" +
+	"lastNodeId\"\x86\x01\n" +
+	"\aRestore\x12%\n" +
+	"\x0efirst_revision\x18\x01 \x01(\x04R\rfirstRevision\x12\x1b\n" +
+	"\tis_forced\x18\x02 \x01(\bR\bisForced\x127\n" +
+	"\x18untracked_node_id_bounds\x18\x03 \x03(\x04R\x15untrackedNodeIdBounds\"n\n" +
 	"\rFinishRestore\x12(\n" +
-	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\"L\n" +
+	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\x123\n" +
+	"\x16revoked_node_id_bounds\x18\x02 \x03(\x04R\x13revokedNodeIdBounds\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xf1\x02\n" +
@@ -824,7 +911,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\x12 \n" +
 	"\funix_time_ns\x18\b \x01(\x03R\n" +
 	"unixTimeNs\x12\x1b\n" +
-	"\tis_replay\x18\t \x01(\bR\bisReplay\"\x99\x04\n" +
+	"\tis_replay\x18\t \x01(\bR\bisReplay\"\xda\x04\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -838,7 +925,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\raudit_entries\x18\b \x03(\v2\x19.vasterline.v1.AuditEntryR\fauditEntries\x125\n" +
 	"\aresults\x18\t \x03(\v2\x1b.vasterline.state.v1.ResultR\aresults\x12<\n" +
 	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\x12L\n" +
-	"\x0fpending_restore\x18\x1f \x01(\v2#.vasterline.state.v1.PendingRestoreR\x0ependingRestore\"\xbd\x02\n" +
+	"\x0fpending_restore\x18\x1f \x01(\v2#.vasterline.state.v1.PendingRestoreR\x0ependingRestore\x12?\n" +
+	"\flast_restore\x18( \x01(\v2\x1c.vasterline.state.v1.RestoreR\vlastRestore\"\xbd\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12$\n" +
@@ -861,53 +949,55 @@ func file_vasterline_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_vasterline_state_v1_state_proto_rawDescData
 }
 
-var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: vasterline.state.v1.Command
 	(*Inventory)(nil),               // 1: vasterline.state.v1.Inventory
 	(*PendingRestore)(nil),          // 2: vasterline.state.v1.PendingRestore
-	(*FinishRestore)(nil),           // 3: vasterline.state.v1.FinishRestore
-	(*TokenId)(nil),                 // 4: vasterline.state.v1.TokenId
-	(*Result)(nil),                  // 5: vasterline.state.v1.Result
-	(*Snapshot)(nil),                // 6: vasterline.state.v1.Snapshot
-	(*Backup)(nil),                  // 7: vasterline.state.v1.Backup
-	nil,                             // 8: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	(*v1.ApplyRequest)(nil),         // 9: vasterline.v1.ApplyRequest
-	(*v1.CreateTokensRequest)(nil),  // 10: vasterline.v1.CreateTokensRequest
-	(*v1.DeleteTokenRequest)(nil),   // 11: vasterline.v1.DeleteTokenRequest
-	(*v1.JoinRequest)(nil),          // 12: vasterline.v1.JoinRequest
-	(*v1.RemoveReplicaRequest)(nil), // 13: vasterline.v1.RemoveReplicaRequest
-	(*v1.NodeSoftware)(nil),         // 14: vasterline.v1.NodeSoftware
-	(*v1.Violation)(nil),            // 15: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 16: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 17: vasterline.v1.Object
-	(*v1.Token)(nil),                // 18: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 19: vasterline.v1.AuditEntry
+	(*Restore)(nil),                 // 3: vasterline.state.v1.Restore
+	(*FinishRestore)(nil),           // 4: vasterline.state.v1.FinishRestore
+	(*TokenId)(nil),                 // 5: vasterline.state.v1.TokenId
+	(*Result)(nil),                  // 6: vasterline.state.v1.Result
+	(*Snapshot)(nil),                // 7: vasterline.state.v1.Snapshot
+	(*Backup)(nil),                  // 8: vasterline.state.v1.Backup
+	nil,                             // 9: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	(*v1.ApplyRequest)(nil),         // 10: vasterline.v1.ApplyRequest
+	(*v1.CreateTokensRequest)(nil),  // 11: vasterline.v1.CreateTokensRequest
+	(*v1.DeleteTokenRequest)(nil),   // 12: vasterline.v1.DeleteTokenRequest
+	(*v1.JoinRequest)(nil),          // 13: vasterline.v1.JoinRequest
+	(*v1.RemoveReplicaRequest)(nil), // 14: vasterline.v1.RemoveReplicaRequest
+	(*v1.NodeSoftware)(nil),         // 15: vasterline.v1.NodeSoftware
+	(*v1.Violation)(nil),            // 16: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 17: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 18: vasterline.v1.Object
+	(*v1.Token)(nil),                // 19: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 20: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
-	4,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
-	9,  // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
-	10, // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
-	11, // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
-	12, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
-	13, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
+	5,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
+	10, // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
+	11, // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
+	12, // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
+	13, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
+	14, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
 	1,  // 6: vasterline.state.v1.Command.inventory:type_name -> vasterline.state.v1.Inventory
-	3,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
-	14, // 8: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
-	15, // 9: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	16, // 10: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	17, // 11: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	18, // 12: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	19, // 13: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	5,  // 14: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	4,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
+	15, // 8: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
+	16, // 9: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	17, // 10: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	18, // 11: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	19, // 12: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	20, // 13: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	6,  // 14: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
 	1,  // 15: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
 	2,  // 16: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
-	8,  // 17: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 17: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
+	9,  // 18: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
@@ -930,7 +1020,7 @@ func file_vasterline_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_state_v1_state_proto_rawDesc), len(file_vasterline_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
