@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -54,9 +55,13 @@ func newRangeIndex(selectors [][]valueRange) rangeIndex {
 		if len(selector) == 0 {
 			selector = []valueRange{{0, math.MaxUint32}}
 		}
+		// In ascending order, a rule visits each interval once, however its ranges overlap.
+		slices.SortFunc(selector, func(a, b valueRange) int { return cmp.Compare(a.first, b.first) })
+		index, rule := 0, ruleSet{}.add(ruleIndex)
 		for _, values := range selector {
-			for index, _ := slices.BinarySearch(starts, values.first); index < len(starts) && starts[index] <= values.last; index++ {
-				sets[index] = sets[index].add(ruleIndex)
+			firstIndex, _ := slices.BinarySearch(starts, values.first)
+			for index = max(index, firstIndex); index < len(starts) && starts[index] <= values.last; index++ {
+				sets[index] = sets[index].union(rule)
 			}
 		}
 	}
