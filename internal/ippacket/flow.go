@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -37,6 +38,9 @@ const (
 	maxExtensionCount    = 8
 )
 
+// ExtensionHeaders lists the protocol numbers of the headers that Parse skips.
+var ExtensionHeaders = [...]uint8{extensionHopByHop, extensionRouting, extensionFragment, extensionDestination}
+
 // Fragment says which part of its datagram a packet is.
 type Fragment uint8
 
@@ -67,12 +71,18 @@ type Flow struct {
 	Protocol        uint8
 	DSCP            uint8
 	Fragment        Fragment
+	// Extensions has bit i set if the packet has the IPv6 extension header ExtensionHeaders[i]. It omits
+	// headers in the fragmented part of a datagram.
+	Extensions uint8
+	// DatagramID is the identification of a fragment, and otherwise 0.
+	DatagramID uint32
 }
 
 // Parse fills flow from packet. It returns false if packet is not exactly as long as its header
 // says, or if it starts a datagram and ends before the transport header does (RFC 1858, RFC 7112).
 func Parse(packet []byte, flow *Flow) bool {
 	var ok bool
+	flow.Extensions, flow.DatagramID = 0, 0
 	switch {
 	case len(packet) >= IPv4HeaderSize && packet[0]>>4 == 4:
 		ok = flow.parseIPv4(packet)
@@ -98,9 +108,9 @@ func (f *Flow) parseIPv4(packet []byte) bool {
 	f.Protocol, f.DSCP = packet[9], packet[1]>>2
 	switch fragmentField := binary.BigEndian.Uint16(packet[6:]); {
 	case fragmentField&offsetMask != 0:
-		f.Fragment = LaterFragment
+		f.Fragment, f.DatagramID = LaterFragment, uint32(binary.BigEndian.Uint16(packet[4:]))
 	case fragmentField&moreFragments != 0:
-		f.Fragment = FirstFragment
+		f.Fragment, f.DatagramID = FirstFragment, uint32(binary.BigEndian.Uint16(packet[4:]))
 	default:
 		f.Fragment = Unfragmented
 	}
@@ -142,13 +152,19 @@ func (f *Flow) skipExtension(header []byte) bool {
 	case fragmentField&moreFragments != 0:
 		f.Fragment = FirstFragment
 	}
+	if f.Protocol == extensionFragment && f.Fragment != Unfragmented {
+		f.DatagramID = binary.BigEndian.Uint32(header[4:])
+	}
+	if f.Fragment != AmbiguousFirstFragment {
+		f.Extensions |= 1 << slices.Index(ExtensionHeaders[:], f.Protocol)
+	}
 	f.Protocol = header[0]
 	f.TransportOffset += uint16(size)
 	return size <= len(header)
 }
 
 func isExtension(protocol uint8) bool {
-	return protocol == extensionHopByHop || protocol == extensionRouting || protocol == extensionFragment || protocol == extensionDestination
+	return slices.Contains(ExtensionHeaders[:], protocol)
 }
 
 // ProtocolHasPorts reports whether the header of protocol starts with two port numbers.

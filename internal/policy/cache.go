@@ -38,7 +38,7 @@ type CachedDecision struct {
 	version                           uint64
 	sourceID                          wire.SiteID
 	sourcePort, destinationPort       uint16
-	protocol, dscp                    uint8
+	protocol, dscp, extensions        uint8
 	fragment                          ippacket.Fragment
 
 	isSourceRevoked bool
@@ -54,7 +54,7 @@ func (entry *CachedDecision) Classify(table *Table, sourceID wire.SiteID, flow *
 	version := *table.decisionVersions.getSlot(wire.TenantID(entry.tenantBits))
 	if entry.destination != nil && entry.version == version && entry.sourceID == sourceID &&
 		entry.sourcePort == flow.SourcePort && entry.destinationPort == flow.DestinationPort &&
-		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.fragment == flow.Fragment &&
+		entry.protocol == flow.Protocol && entry.dscp == flow.DSCP && entry.extensions == flow.Extensions && entry.fragment == flow.Fragment &&
 		entry.sourceAddress == flow.Source.As16() && entry.destinationAddress == flow.Destination.As16() {
 		return Decision{Verdict: Forward, Destination: entry.destination, Class: table.classes[entry.class], IsSourceRevoked: entry.isSourceRevoked}
 	}
@@ -63,7 +63,7 @@ func (entry *CachedDecision) Classify(table *Table, sourceID wire.SiteID, flow *
 		tenantID := decision.Destination.Tenant
 		*entry = CachedDecision{
 			flow.Source.As16(), flow.Destination.As16(), *table.decisionVersions.getSlot(tenantID), sourceID, flow.SourcePort, flow.DestinationPort,
-			flow.Protocol, flow.DSCP, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, uint16(tenantID), decision.Destination,
+			flow.Protocol, flow.DSCP, flow.Extensions, flow.Fragment, decision.IsSourceRevoked, decision.Class.ID, uint16(tenantID), decision.Destination,
 		}
 	}
 	return decision

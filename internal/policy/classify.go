@@ -42,9 +42,9 @@ type Decision struct {
 // Classify decides on a packet that the site sourceID sent. Both addresses are resolved by the
 // longest prefix within that site's tenant.
 //
-// Fragments are classified without state. The first fragment decides whether its datagram can be
-// reassembled, so it is denied if a deny rule may match. A later fragment is useless without the
-// first, so it is forwarded if a class rule may match.
+// The first fragment decides whether its datagram can be reassembled, so it is denied if a deny rule
+// may match. A later fragment that ippacket.FragmentCache has not resolved is useless without the
+// first, so it is forwarded, in the default class, if a class rule may match.
 func (t *Table) Classify(sourceID wire.SiteID, flow *ippacket.Flow) Decision {
 	source := t.Site(sourceID)
 	if source == nil {
@@ -92,9 +92,10 @@ func (t *Table) applyRules(tenant *tenant, source, destination *Site, flow *ippa
 	query := ruleQuery{flow: flow, source: source.ID, destination: destination.ID}
 	query.assumeDenyMatches = flow.Fragment == ippacket.AmbiguousFirstFragment
 	rule := query.findRule(tenant.rules, t.sharedRules)
-	if rule != nil && rule.class == denyClass && flow.Fragment.IsLater() {
-		query.assumeClassMatches = true
-		rule = query.findRule(tenant.rules, t.sharedRules)
+	if flow.Fragment.IsLater() {
+		if query.assumeClassMatches = true; query.findRule(tenant.rules, t.sharedRules) != rule {
+			rule = nil
+		}
 	}
 	class := t.defaultClass
 	if rule != nil {

@@ -90,6 +90,9 @@ func (q *ruleQuery) matchTransport(block *ruleBlock) ruleSet {
 		}
 	}
 	possible := block.protocols.lookup(protocol)
+	for mask := flow.Extensions; mask != 0; mask &= mask - 1 {
+		possible = possible.union(block.protocols.lookup(uint32(ippacket.ExtensionHeaders[bits.TrailingZeros8(mask)])))
+	}
 	certain := possible.intersect(block.sourcePorts.lookup(sourcePort)).intersect(block.destinationPorts.lookup(destinationPort))
 	switch {
 	case !q.assumeDenyMatches && !q.assumeClassMatches:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/pop/flowcache"
@@ -44,6 +45,9 @@ type flowTable = flowcache.Table[flowEntry]
 
 // classifyFlow returns the decision on w.flow from the site source. entry is valid for policy.Forward.
 func (w *worker) classifyFlow(source wire.SiteID, label uint32) (decision policy.Decision, entry *flowEntry) {
+	if w.flow.Fragment != ippacket.Unfragmented {
+		w.fragments.ResolveFragment(source, &w.flow)
+	}
 	entry = w.flows.GetEntry(label)
 	decision = entry.decision.Classify(w.config.policy, source, &w.flow)
 	if decision.Verdict == policy.Forward && decision.Destination != entry.destination.Site {

@@ -59,6 +59,7 @@ type worker struct {
 	notices  scheduler.Notices
 
 	flows          flowTable
+	fragments      ippacket.FragmentCache
 	prefetched     prefetchState
 	delayed        qos.DelayQueue[delayedPacket]
 	demotedCounter trafficCounter
