@@ -3,7 +3,6 @@ package spread
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -25,7 +24,11 @@ type receivedChunk struct {
 
 // HandleChunk copies data and does not block.
 func (e *Exchange[Peer]) HandleChunk(chunk wire.ConfigChunk, data []byte) {
-	trySend(e.chunks, receivedChunk{chunk, bytes.Clone(data)})
+	received := receivedChunk{chunk, bytes.Clone(data)}
+	trySend(e.chunks, received)
+	if chunk.Index == 0 {
+		trySend(e.firstChunks, received)
+	}
 }
 
 // download is the transfer of one document from one peer.
@@ -37,8 +40,8 @@ type download struct {
 	// idleTimeout is how long no chunk may arrive before another peer is tried.
 	idleTimeout time.Duration
 	claimed     wire.ConfigVersion
-	// changedTenants is nil until the signature has been verified.
-	changedTenants *tenantFilter
+	// proof is nil until the signature has been verified.
+	proof *proof
 }
 
 // downloadDocument returns nil and no error if the leader has meanwhile sent the claimed revision.
@@ -66,7 +69,7 @@ func (e *Exchange[Peer]) downloadDocument(ctx context.Context, from source[Peer]
 			}
 		case <-e.newClaims:
 			// A peer that keeps failing must not occupy the PoP while a reliable one is ahead.
-			if best, found := e.selectSource(); found && best.failureCount == 0 && from.failureCount > 0 && d.changedTenants == nil {
+			if best, found := e.selectSource(); found && best.failureCount == 0 && from.failureCount > 0 && d.proof == nil {
 				return nil, errTimeout
 			}
 		case <-time.After(max(min(d.GetNextRequestTime(), deadline)-now, time.Millisecond)):
@@ -83,17 +86,14 @@ func (e *Exchange[Peer]) addChunk(d *download, chunk receivedChunk) error {
 		return nil
 	}
 	if chunk.Index == 0 {
-		header, changedTenants, err := decodeHeader(e.verifier, bytes.NewReader(chunk.data))
+		verified, err := e.verifyProof(chunk, d.claimed, d.startedAt)
 		if err != nil {
 			return err
 		}
-		if signed := wire.NewConfigVersion(header); d.claimed.IsAfter(signed) {
-			return fmt.Errorf("the peer sent %v, but claimed %v", signed, d.claimed)
-		}
-		d.changedTenants, d.idleTimeout = changedTenants, 2*d.idleTimeout
+		d.proof, d.idleTimeout = &verified, 2*d.idleTimeout
 	}
-	if d.changedTenants != nil {
-		e.recordProof(d.claimed, d.changedTenants, d.startedAt)
+	if d.proof != nil {
+		e.recordProof(*d.proof)
 		if chunk.IsBusy {
 			return errBusy
 		}

@@ -20,7 +20,8 @@ const (
 	// claimLifetime is several probe intervals. An older claim is that of an unreachable peer.
 	claimLifetime = 1500 * time.Millisecond
 	// inboxSize holds the chunks of one second.
-	inboxSize = pullChunksPerSecond
+	inboxSize           = pullChunksPerSecond
+	firstChunkInboxSize = 16
 )
 
 // Store holds a PoP's configuration. Only AdoptConfig may block.
@@ -55,14 +56,14 @@ type Exchange[Peer comparable] struct {
 	verifier pki.Verifier
 	logger   *slog.Logger
 
-	newClaims chan struct{}
-	chunks    chan receivedChunk
-	requests  chan receivedRequest
-	gate      gate
+	newClaims           chan struct{}
+	chunks, firstChunks chan receivedChunk
+	requests            chan receivedRequest
+	gate                gate
 
-	mutex sync.Mutex
-	peers map[Peer]*peerState
-	proof proof
+	mutex  sync.Mutex
+	peers  map[Peer]*peerState
+	proofs proofList
 }
 
 type peerState struct {
@@ -83,6 +84,7 @@ func New[Peer comparable](store Store, network Network[Peer], verifier pki.Verif
 	return &Exchange[Peer]{
 		metrics: newMetrics(), store: store, network: network, verifier: verifier, logger: logger, peers: map[Peer]*peerState{},
 		newClaims: make(chan struct{}, 1), chunks: make(chan receivedChunk, inboxSize), requests: make(chan receivedRequest, maxQueuedRequests),
+		firstChunks: make(chan receivedChunk, firstChunkInboxSize),
 	}
 }
 

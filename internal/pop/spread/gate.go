@@ -35,17 +35,6 @@ type gate struct {
 	catchUpStartedAt     time.Duration
 }
 
-// proof records that a peer has shown the signature of version, in a pull that began at startedAt.
-type proof struct {
-	version              wire.ConfigVersion
-	changedTenants       *tenantFilter
-	startedAt, expiresAt time.Duration
-}
-
-func (p proof) showsStaleness(now time.Duration, held wire.ConfigVersion) bool {
-	return now < p.expiresAt && p.version.IsAfter(held)
-}
-
 // IsOpen reports whether the PoP may handle site packets that it had received by now.
 func (e *Exchange[Peer]) IsOpen(now time.Duration) bool { return int64(now) < e.gate.openUntil.Load() }
 
@@ -66,15 +55,11 @@ func (e *Exchange[Peer]) PollGate(now time.Duration) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	held := e.store.GetConfig().Version()
-	isStale := e.proof.showsStaleness(now, held)
-	if g.isCatchingUp && !isStale {
+	e.proofs.removeObsolete(now, held)
+	if g.isCatchingUp && !e.proofs.hasPulledVersion() {
 		g.isCatchingUp = now < g.catchUpStartedAt+catchUpTimeout && !e.isCurrent(now, held)
 	}
-	if isStale && now >= e.proof.startedAt+maxDelay {
-		g.staleTenants.Store(e.proof.changedTenants)
-	} else {
-		g.staleTenants.Store(nil)
-	}
+	g.staleTenants.Store(e.proofs.mergeOverdueTenants(now))
 	if g.isCatchingUp {
 		g.openUntil.Store(0)
 		g.nextPollAt = now + closedPollInterval
@@ -98,15 +83,4 @@ func (e *Exchange[Peer]) isCurrent(now time.Duration, held wire.ConfigVersion) b
 		}
 	}
 	return e.store.IsConfirmed() && 2*heardCount >= e.network.CountPeers()
-}
-
-// recordProof notes progress in a pull of version, whose signature has been verified.
-func (e *Exchange[Peer]) recordProof(version wire.ConfigVersion, changedTenants *tenantFilter, pullStartedAt time.Duration) {
-	now := e.network.Now()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if !e.proof.showsStaleness(now, e.store.GetConfig().Version()) {
-		e.proof = proof{version: version, changedTenants: changedTenants, startedAt: pullStartedAt}
-	}
-	e.proof.expiresAt = now + proofLifetime
 }

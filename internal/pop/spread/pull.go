@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -106,7 +107,7 @@ func (e *Exchange[Peer]) recordOutcome(peer Peer, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if errors.Is(err, errRefused) {
-		e.proof = proof{}
+		e.proofs = proofList{}
 	}
 	switch state := e.peers[peer]; {
 	case state == nil:
@@ -122,10 +123,16 @@ func (e *Exchange[Peer]) recordOutcome(peer Peer, err error) {
 
 // pullConfig downloads, verifies and adopts the update from base to the peer's configuration.
 func (e *Exchange[Peer]) pullConfig(ctx context.Context, from source[Peer], base *revision.Config) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	goroutines.Go(func() { e.pullLaterHeaders(ctx) })
 	document, err := e.downloadDocument(ctx, from, base.Version())
 	if document == nil {
 		return err
 	}
+	defer e.suspendProofExpiry()()
 	update, err := decodeDocument(e.verifier, document)
 	if err != nil {
 		return err

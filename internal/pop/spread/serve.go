@@ -66,7 +66,7 @@ func (e *Exchange[Peer]) serveRequests(ctx context.Context) {
 				continue
 			}
 			answer := Answer{document: document, request: request.ConfigRequest}
-			if answer.isBusy = request.Document == 0 && !admitted.admitPull(e.network.Now(), document); answer.isBusy {
+			if answer.isBusy = request.Document == 0 && request.Count > 1 && !admitted.admitPull(e.network.Now(), document); answer.isBusy {
 				answer.request.Count = 1
 			}
 			if limiter.WaitN(ctx, document.CountChunks(answer.request.ChunkRequest)) == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/pki"
@@ -123,6 +124,10 @@ func addSites(t *testing.T, authority *pki.Authority, base *revision.Config, sit
 	}
 	encoded, err := revision.EncodeUpdate(update)
 	require.NoError(t, err)
+	return applyAndSign(t, authority, base, encoded)
+}
+
+func applyAndSign(t *testing.T, authority *pki.Authority, base *revision.Config, encoded *controlv1.SignedConfig) *revision.Config {
 	config, err := base.ApplyUpdate(encoded)
 	require.NoError(t, err)
 	config, err = config.Sign(authority, nil)
