@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,25 +31,43 @@ type assignmentKey struct {
 	withRoutes    bool
 }
 
+// assignmentCache holds the document that one edge is fetching.
+type assignmentCache struct {
+	document   atomic.Pointer[encodedAssignment]
+	isBuilding atomic.Bool
+}
+
+// handleAssignmentRequest builds documents off the worker, because a tenant can have millions of prefixes.
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
 	request, _, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
-	site := w.config.policy.Site(attached.id)
-	if !ok || site == nil {
+	config := w.config
+	site, edge := config.policy.Site(attached.id), attached.edges.findEdge(peer)
+	if !ok || site == nil || edge == nil {
 		return drop.Malformed
 	}
-	version := wire.ConfigVersion{Generation: uint8(w.config.generation), Revision: w.config.revision}
-	document, key := attached.assignment.Load(), assignmentKey{request.Base, version, request.WithRoutes}
-	if document == nil || document.ID != request.Document && document.assignmentKey != key {
-		update, status := w.config.buildAssignmentUpdate(site, request), w.buildAccessStatus(attached, peer)
-		update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
-		data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
-		document = &encodedAssignment{transfer.NewDocument(data), key}
-		attached.assignment.Store(document)
-	}
-	for header, data := range document.SelectChunks(request.ChunkRequest) {
-		w.sendDirectMessage(peer, wire.AssignmentChunk{ChunkHeader: header}, data)
+	version := wire.ConfigVersion{Generation: uint8(config.generation), Revision: config.revision}
+	cache, key := &attached.assignments[edge.index], assignmentKey{request.Base, version, request.WithRoutes}
+	if document := cache.document.Load(); document != nil && (document.ID == request.Document || document.assignmentKey == key) {
+		w.sendAssignmentChunks(peer, document, request.ChunkRequest)
+	} else if !cache.isBuilding.Swap(true) {
+		status := w.buildAccessStatus(attached, peer)
+		w.node.sites.assignmentBuilds.submitTask(site.Tenant, func() {
+			defer cache.isBuilding.Store(false)
+			update := config.buildAssignmentUpdate(site, request)
+			update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
+			data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
+			document := &encodedAssignment{transfer.NewDocument(data), key}
+			cache.document.Store(document)
+			w.submitTask(func() { w.sendAssignmentChunks(peer, document, request.ChunkRequest) })
+		})
 	}
 	return drop.None
+}
+
+func (w *worker) sendAssignmentChunks(peer *mesh.Peer, document *encodedAssignment, request wire.ChunkRequest) {
+	for header, data := range document.SelectChunks(request) {
+		w.sendDirectMessage(peer, wire.AssignmentChunk{ChunkHeader: header}, data)
+	}
 }
 
 func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.AssignmentRequest) *controlv1.AssignmentUpdate {
@@ -70,9 +89,13 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 		added, withdrawn := s.policy.ListPrefixChanges(site.Tenant, request.Base.Revision)
 		update.IsDelta, assignment.Routes, update.WithdrawnRoutes = true, appendPrefixes(nil, added), appendPrefixes(nil, withdrawn)
 	default:
+		isBackup := map[netip.Prefix]bool{}
+		for _, prefix := range site.BackupPrefixes {
+			isBackup[prefix] = true
+		}
 		for other := range s.policy.TenantSites(site.Tenant) {
 			for _, prefix := range other.Prefixes {
-				if other.ID != site.ID && !slices.Contains(site.BackupPrefixes, prefix) {
+				if other.ID != site.ID && !isBackup[prefix] {
 					assignment.Routes = append(assignment.Routes, prefix.String())
 				}
 			}

@@ -1,6 +1,7 @@
 package pop
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,24 +22,29 @@ type siteRates struct {
 // noSiteRates is shared by most sites, so that it stays in the CPU's cache.
 var noSiteRates siteRates
 
-// newSiteBucket returns nil for a rate of 0.
-func newSiteBucket(rateMbps float64) (bucket *qos.Bucket) {
+// configureSiteBucket keeps the backlog of previous, which may be nil. It returns nil for a rate of 0.
+func configureSiteBucket(previous *qos.Bucket, rateMbps float64) (bucket *qos.Bucket) {
 	if rateMbps > 0 {
-		bucket = &qos.Bucket{}
+		bucket = cmp.Or(previous, &qos.Bucket{})
 		bucket.SetRate(rateMbps * 1e6)
 	}
 	return bucket
 }
 
-func (s *attachedSite) configureRates(site *policy.Site) {
-	rates := &siteRates{map[wire.ClassID]*qos.Bucket{}, newSiteBucket(site.UploadMbps), newSiteBucket(site.DownloadMbps)}
+func (t *siteTable) configureRates(attached *attachedSite, site *policy.Site) {
+	previous := cmp.Or(t.rates[site.ID], &noSiteRates)
+	rates := &siteRates{map[wire.ClassID]*qos.Bucket{}, configureSiteBucket(previous.upload, site.UploadMbps), configureSiteBucket(previous.download, site.DownloadMbps)}
 	for class, rateMbps := range site.ClassRatesMbps {
-		rates.byClass[class] = newSiteBucket(rateMbps)
+		rates.byClass[class] = configureSiteBucket(previous.byClass[class], rateMbps)
 	}
 	if len(rates.byClass) == 0 && rates.upload == nil && rates.download == nil {
 		rates = &noSiteRates
 	}
-	s.rates.Store(rates)
+	if t.rates == nil {
+		t.rates = map[wire.SiteID]*siteRates{}
+	}
+	t.rates[site.ID] = rates
+	attached.rates.Store(rates)
 }
 
 // applyTotalRate reports whether a packet is within total, which may be nil. Other packets cannot use up the burst of expedited ones.

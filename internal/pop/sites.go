@@ -27,9 +27,9 @@ type attachedSite struct {
 	// received eliminates copies of the packets from the site, and delivered of those to it.
 	received  redundancy.Eliminator
 	delivered *redundancy.Eliminator
-	// assignment is the document that the edge is fetching.
-	assignment atomic.Pointer[encodedAssignment]
-	rates      atomic.Pointer[siteRates]
+	// assignments is indexed by edge.
+	assignments [wire.MaxEdges]assignmentCache
+	rates       atomic.Pointer[siteRates]
 	// ingresses is a bitmap of the PoPs that have sent to the site since its link last failed, by ID modulo 128.
 	ingresses [2]atomic.Uint64
 }
@@ -54,6 +54,9 @@ type siteTable struct {
 	buckets [4096]atomic.Pointer[attachedSite]
 	// delivered lasts until a site is deleted, so that an edge that replaces another gets no packet again.
 	delivered map[wire.SiteID]*redundancy.Eliminator
+	// rates lasts as long, so that neither a change of a site nor a new session grants another burst.
+	rates            map[wire.SiteID]*siteRates
+	assignmentBuilds tenantTaskQueues
 }
 
 func (t *siteTable) getBucket(id wire.SiteID) *atomic.Pointer[attachedSite] {
@@ -102,7 +105,7 @@ func (n *Node) attachSite(attached *attachedSite, site *policy.Site) {
 	if previous := n.sites.find(site.ID); previous != nil {
 		n.detachSite(previous)
 	}
-	attached.configureRates(site)
+	n.sites.configureRates(attached, site)
 	n.sites.add(attached)
 }
 
@@ -112,7 +115,7 @@ func (n *Node) refreshSite(current *snapshot, attached *attachedSite) {
 		n.detachSite(attached)
 	} else {
 		n.detachRevoked(attached, site)
-		attached.configureRates(site)
+		n.sites.configureRates(attached, site)
 		for peer := range attached.allPeers {
 			current.configureAccessLink(peer, site)
 		}
@@ -123,6 +126,7 @@ func (n *Node) detachSite(attached *attachedSite) {
 	n.sites.remove(attached)
 	configured := n.snapshot.Load().policy
 	maps.DeleteFunc(n.sites.delivered, func(id wire.SiteID, _ *redundancy.Eliminator) bool { return configured.Site(id) == nil })
+	maps.DeleteFunc(n.sites.rates, func(id wire.SiteID, _ *siteRates) bool { return configured.Site(id) == nil })
 	if attached.tunnel != nil {
 		attached.tunnel.Close()
 	}
