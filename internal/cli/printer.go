@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -46,8 +47,13 @@ func newPrinter(stdout io.Writer, format string) (printer, error) {
 // protoJSON encodes a message as the API does.
 type protoJSON struct{ proto.Message }
 
+// unsetSelector matches the selectors that a rule lacks. They are omitted, because the API refuses a list that an
+// edit has emptied only in a rule that does not have all selector keys.
+var unsetSelector = regexp.MustCompile(`, *"((source|destination)_(sites|prefixes|ports)|protocol|dscp)": *(\[\]|"")`)
+
 func (m protoJSON) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
+	return unsetSelector.ReplaceAll(encoded, nil), err
 }
 
 // printResult prints text in the table format, and value in the others.

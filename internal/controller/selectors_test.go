@@ -1,0 +1,21 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/controllertest"
+	"vasterline.dev/vasterline/internal/knownbug"
+)
+
+func TestBinaryRequestWithEmptiedSelectorIsRefused(t *testing.T) {
+	t.Parallel()
+	admin := controllertest.StartCluster(t, 1).NewClient()
+	policy := &vasterlinev1.Policy{Name: "default", Rules: []*vasterlinev1.Rule{{SourcePrefixes: []string{"10.0.0.0/8"}, Deny: true}}}
+	mustApply(t, admin, vasterlinev1.NewPut(policy))
+	policy.Rules[0].SourcePrefixes = []string{}
+	_, err := admin.Apply(t.Context(), vasterlinev1.NewPut(policy))
+	knownbug.ExpectFailure(t, "journal/bug-emptied-selector.md", knownbug.Deterministic, func(t require.TestingT) { require.Error(t, err) })
+}
