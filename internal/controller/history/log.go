@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,8 +35,8 @@ type segment struct {
 	path      string
 	records   []*historyv1.Record
 	byteCount int
-	// sequences has the last record of each origin.
-	sequences map[uint64]uint64
+	// sequences spans the records of each origin.
+	sequences map[uint64]sequenceRange
 	// createdAt is zero for the segment of an earlier run, whose last record may be incomplete.
 	createdAt, modifiedAt time.Time
 	// unwritten holds the records that the file lacks.
@@ -44,9 +45,10 @@ type segment struct {
 
 func (s *segment) addRecord(record *historyv1.Record) {
 	if s.sequences == nil {
-		s.sequences = map[uint64]uint64{}
+		s.sequences = map[uint64]sequenceRange{}
 	}
-	s.records, s.sequences[record.Origin] = append(s.records, record), record.Sequence
+	span := cmp.Or(s.sequences[record.Origin], sequenceRange{first: record.Sequence})
+	s.records, s.sequences[record.Origin] = append(s.records, record), sequenceRange{min(span.first, record.Sequence), max(span.last, record.Sequence)}
 }
 
 func newLog(directory string, maxBytes int) *log {

@@ -24,9 +24,10 @@ const (
 // Pull implements the method of HistoryService.
 func (s *Store) Pull(_ context.Context, request *connect.Request[historyv1.PullRequest]) (*connect.Response[historyv1.PullResponse], error) {
 	response, byteCount := &historyv1.PullResponse{}, 0
-	for _, records := range s.listCandidates(request.Msg.Sequences) {
+	isRequested := newRecordFilter(request.Msg)
+	for _, records := range s.listCandidates(isRequested) {
 		for _, record := range records {
-			if byteCount < pageBytes && record.Sequence > request.Msg.Sequences[record.Origin] {
+			if byteCount < pageBytes && isRequested(record.Origin, sequenceRange{record.Sequence, record.Sequence}) {
 				response.Records, byteCount = append(response.Records, record), byteCount+proto.Size(record)
 			}
 		}
@@ -34,14 +35,14 @@ func (s *Store) Pull(_ context.Context, request *connect.Request[historyv1.PullR
 	return connect.NewResponse(response), nil
 }
 
-// listCandidates returns the records of each segment that has one beyond sequences.
-func (s *Store) listCandidates(sequences map[uint64]uint64) (candidates [][]*historyv1.Record) {
+// listCandidates returns the records of each segment that may have a requested one.
+func (s *Store) listCandidates(isRequested recordFilter) (candidates [][]*historyv1.Record) {
 	s.lockLoaded()
 	defer s.mutex.Unlock()
 	for _, current := range s.logs {
 		for _, stored := range current.segments {
-			for origin, sequence := range stored.sequences {
-				if sequence > sequences[origin] {
+			for origin, sequences := range stored.sequences {
+				if isRequested(origin, sequences) {
 					candidates = append(candidates, stored.records)
 					break
 				}
@@ -55,7 +56,7 @@ func (s *Store) listCandidates(sequences map[uint64]uint64) (candidates [][]*his
 func (s *Store) PullFrom(ctx context.Context, peer historyv1connect.HistoryServiceClient) error {
 	for {
 		s.lockLoaded()
-		request := connect.NewRequest(&historyv1.PullRequest{Sequences: maps.Clone(s.sequences)})
+		request := connect.NewRequest(&historyv1.PullRequest{Sequences: maps.Clone(s.sequences), Gaps: s.gaps.encodeGaps()})
 		s.mutex.Unlock()
 		pageContext, cancel := context.WithTimeout(ctx, pullTimeout)
 		response, err := peer.Pull(pageContext, request)

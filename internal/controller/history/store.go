@@ -46,15 +46,16 @@ type Store struct {
 	// earlyEvents is nil once the files have been read.
 	earlyEvents []*vasterlinev1.NetworkEvent
 	logs        [logCount]*log
-	// sequences is the version vector: the store has seen all records of each origin up to that sequence.
+	// sequences is the version vector: the store has seen all records of each origin up to that sequence, except gaps.
 	sequences map[uint64]uint64
+	gaps      gapSet
 	events    btree.Map[uint64, *vasterlinev1.NetworkEvent]
 	incidents btree.Map[uint64, *historyv1.Record]
 }
 
 // New returns a store that keeps at most maxBytes in directory. Its other methods, except AddEvent, wait until Run has read the files.
 func New(directory string, maxBytes int, logger *slog.Logger) *Store {
-	return &Store{logger: logger, earlyEvents: []*vasterlinev1.NetworkEvent{}, loaded: make(chan struct{}), sequences: map[uint64]uint64{}, logs: [logCount]*log{
+	return &Store{logger: logger, earlyEvents: []*vasterlinev1.NetworkEvent{}, loaded: make(chan struct{}), sequences: map[uint64]uint64{}, gaps: gapSet{}, logs: [logCount]*log{
 		incidentLog: newLog(filepath.Join(directory, "incidents"), maxBytes/16*12),
 		eventLog:    newLog(filepath.Join(directory, "events"), maxBytes/16*3),
 		rerouteLog:  newLog(filepath.Join(directory, "reroutes"), maxBytes/16),
@@ -69,7 +70,13 @@ func (s *Store) lockLoaded() {
 // Run reads the files, and keeps them current until ctx ends. While the disk fails, the history is in memory only.
 func (s *Store) Run(ctx context.Context) {
 	for _, current := range s.logs {
-		if err := current.readSegments(s.indexRecord); err != nil {
+		loadRecord := func(record *historyv1.Record) bool {
+			if len(current.segments) == 0 && s.sequences[record.Origin] == 0 {
+				s.sequences[record.Origin] = record.Sequence - 1 // What preceded the oldest segment has expired.
+			}
+			return s.indexRecord(record)
+		}
+		if err := current.readSegments(loadRecord); err != nil {
 			s.logger.Warn("cannot read the stored history", "error", err)
 		}
 	}
@@ -152,10 +159,12 @@ func (s *Store) selectLog(record *historyv1.Record) *log {
 
 // indexRecord returns false for a record that the store has seen.
 func (s *Store) indexRecord(record *historyv1.Record) bool {
-	if record.Sequence <= s.sequences[record.Origin] {
+	if last := s.sequences[record.Origin]; record.Sequence > last {
+		s.gaps.addRange(record.Origin, last+1, record.Sequence-1)
+		s.sequences[record.Origin] = record.Sequence
+	} else if !s.gaps.removeSequence(record.Origin, record.Sequence) {
 		return false
 	}
-	s.sequences[record.Origin] = record.Sequence
 	if record.Event != nil {
 		s.events.Set(record.Event.Id, record.Event)
 	}

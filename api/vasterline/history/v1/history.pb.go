@@ -25,7 +25,9 @@ const (
 type PullRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's version vector: its highest sequence of each origin.
-	Sequences     map[uint64]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences map[uint64]uint64 `protobuf:"bytes,1,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The records below that vector which the caller lacks.
+	Gaps          []*Gap `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +69,73 @@ func (x *PullRequest) GetSequences() map[uint64]uint64 {
 	return nil
 }
 
+func (x *PullRequest) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gap) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Gap) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Gap) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 type PullResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -76,7 +145,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_vasterline_history_v1_history_proto_msgTypes[1]
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +157,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_history_v1_history_proto_msgTypes[1]
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +170,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PullResponse) GetRecords() []*Record {
@@ -139,7 +208,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_vasterline_history_v1_history_proto_msgTypes[2]
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +220,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_history_v1_history_proto_msgTypes[2]
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +233,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetOrigin() uint64 {
@@ -255,12 +324,17 @@ var File_vasterline_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"#vasterline/history/v1/history.proto\x12\x15vasterline.history.v1\x1a\x1cvasterline/v1/incident.proto\x1a#vasterline/v1/network_service.proto\"\x9c\x01\n" +
+	"#vasterline/history/v1/history.proto\x12\x15vasterline.history.v1\x1a\x1cvasterline/v1/incident.proto\x1a#vasterline/v1/network_service.proto\"\xcc\x01\n" +
 	"\vPullRequest\x12O\n" +
-	"\tsequences\x18\x01 \x03(\v21.vasterline.history.v1.PullRequest.SequencesEntryR\tsequences\x1a<\n" +
+	"\tsequences\x18\x01 \x03(\v21.vasterline.history.v1.PullRequest.SequencesEntryR\tsequences\x12.\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x1a.vasterline.history.v1.GapR\x04gaps\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
+	"\x03Gap\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12%\n" +
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"G\n" +
 	"\fPullResponse\x127\n" +
 	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\x8e\x03\n" +
 	"\x06Record\x12\x16\n" +
@@ -294,27 +368,29 @@ func file_vasterline_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_vasterline_history_v1_history_proto_rawDescData
 }
 
-var file_vasterline_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_vasterline_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_vasterline_history_v1_history_proto_goTypes = []any{
 	(*PullRequest)(nil),     // 0: vasterline.history.v1.PullRequest
-	(*PullResponse)(nil),    // 1: vasterline.history.v1.PullResponse
-	(*Record)(nil),          // 2: vasterline.history.v1.Record
-	nil,                     // 3: vasterline.history.v1.PullRequest.SequencesEntry
-	(*v1.NetworkEvent)(nil), // 4: vasterline.v1.NetworkEvent
-	(*v1.Incident)(nil),     // 5: vasterline.v1.Incident
+	(*Gap)(nil),             // 1: vasterline.history.v1.Gap
+	(*PullResponse)(nil),    // 2: vasterline.history.v1.PullResponse
+	(*Record)(nil),          // 3: vasterline.history.v1.Record
+	nil,                     // 4: vasterline.history.v1.PullRequest.SequencesEntry
+	(*v1.NetworkEvent)(nil), // 5: vasterline.v1.NetworkEvent
+	(*v1.Incident)(nil),     // 6: vasterline.v1.Incident
 }
 var file_vasterline_history_v1_history_proto_depIdxs = []int32{
-	3, // 0: vasterline.history.v1.PullRequest.sequences:type_name -> vasterline.history.v1.PullRequest.SequencesEntry
-	2, // 1: vasterline.history.v1.PullResponse.records:type_name -> vasterline.history.v1.Record
-	4, // 2: vasterline.history.v1.Record.event:type_name -> vasterline.v1.NetworkEvent
-	5, // 3: vasterline.history.v1.Record.incident:type_name -> vasterline.v1.Incident
-	0, // 4: vasterline.history.v1.HistoryService.Pull:input_type -> vasterline.history.v1.PullRequest
-	1, // 5: vasterline.history.v1.HistoryService.Pull:output_type -> vasterline.history.v1.PullResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: vasterline.history.v1.PullRequest.sequences:type_name -> vasterline.history.v1.PullRequest.SequencesEntry
+	1, // 1: vasterline.history.v1.PullRequest.gaps:type_name -> vasterline.history.v1.Gap
+	3, // 2: vasterline.history.v1.PullResponse.records:type_name -> vasterline.history.v1.Record
+	5, // 3: vasterline.history.v1.Record.event:type_name -> vasterline.v1.NetworkEvent
+	6, // 4: vasterline.history.v1.Record.incident:type_name -> vasterline.v1.Incident
+	0, // 5: vasterline.history.v1.HistoryService.Pull:input_type -> vasterline.history.v1.PullRequest
+	2, // 6: vasterline.history.v1.HistoryService.Pull:output_type -> vasterline.history.v1.PullResponse
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_history_v1_history_proto_init() }
@@ -328,7 +404,7 @@ func file_vasterline_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_history_v1_history_proto_rawDesc), len(file_vasterline_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

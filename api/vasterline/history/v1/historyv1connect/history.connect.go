@@ -39,7 +39,7 @@ const (
 
 // HistoryServiceClient is a client for the vasterline.history.v1.HistoryService service.
 type HistoryServiceClient interface {
-	// Pull returns some of the records that the caller lacks, in the order of each origin.
+	// Pull returns some of the records that the caller lacks.
 	Pull(context.Context, *connect.Request[v1.PullRequest]) (*connect.Response[v1.PullResponse], error)
 }
 
@@ -75,7 +75,7 @@ func (c *historyServiceClient) Pull(ctx context.Context, req *connect.Request[v1
 
 // HistoryServiceHandler is an implementation of the vasterline.history.v1.HistoryService service.
 type HistoryServiceHandler interface {
-	// Pull returns some of the records that the caller lacks, in the order of each origin.
+	// Pull returns some of the records that the caller lacks.
 	Pull(context.Context, *connect.Request[v1.PullRequest]) (*connect.Response[v1.PullResponse], error)
 }
 
