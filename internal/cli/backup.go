@@ -42,7 +42,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		var settings nodeconfig.Controller
 		output, err := newPrinter(command.OutOrStdout(), command.Flag("output").Value.String())
-		if err := cmp.Or(err, nodeconfig.Read(*configPath, &settings)); err != nil {
+		if err := cmp.Or(err, readNodeConfig(*configPath, &settings)); err != nil {
 			return err
 		}
 		if _, err := os.Lstat(arguments[0]); err == nil && *isSalvage {
@@ -92,7 +92,7 @@ On a host without a replica, use "controller init --from-backup".`,
 	configPath, isForced := addConfigFlag(command, "controller"), addForceRestoreFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var settings nodeconfig.Controller
-		if err := nodeconfig.Read(*configPath, &settings); err != nil {
+		if err := readNodeConfig(*configPath, &settings); err != nil {
 			return err
 		}
 		generation, err := daemon.RestoreReplica(&settings, arguments[0], *isForced)

@@ -55,3 +55,13 @@ func TestOfflineBackupOfDamagedReplicaRequiresSalvage(t *testing.T) {
 		})
 	}
 }
+
+func TestInvalidReplicaFileGivesExitCodeTwo(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "controller.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("unknown_key: 1\n"), 0o600))
+	for _, arguments := range [][]string{{"restore", "file", "--config", path}, {"backup", "file", "--offline", path}, {"controller", "login", "laptop", "--config", path}} {
+		var output bytes.Buffer
+		assert.Equal(t, 2, Run(arguments, nil, &output, &output), arguments)
+		assert.Contains(t, output.String(), "unknown_key")
+	}
+}

@@ -67,11 +67,12 @@ func newControllerJoinCommand() *cobra.Command {
 
 func addReplicaAddressFlags(command *cobra.Command, config *nodeconfig.Controller) (setAPIDefaults func()) {
 	flags := command.Flags()
+	var addresses []netip.AddrPort
 	flags.Func("address", "UDP address that other nodes send to, as `[PROVIDER=]IP:PORT`; repeat for each provider", func(text string) error {
 		address, err := transport.ParseAddress(text)
 		if err == nil {
-			listen := daemon.ChooseListenAddress(address.AddrPort)
-			config.Ports = append(config.Ports, nodeconfig.Port{Provider: address.Provider, Listen: listen, Advertise: address.AddrPort})
+			addresses = append(addresses, address.AddrPort)
+			config.Ports = append(config.Ports, nodeconfig.Port{Provider: address.Provider, Advertise: address.AddrPort})
 		}
 		return err
 	})
@@ -79,6 +80,9 @@ func addReplicaAddressFlags(command *cobra.Command, config *nodeconfig.Controlle
 	flags.TextVar(&config.APIListen, "api-listen", config.APIListen, fmt.Sprintf("TCP `IP:PORT` of the API (default: port %d of every --address)", defaultAPIPort))
 	flags.StringVar(&config.APIAdvertise, "api-advertise", "", "`HOST:PORT` that clients connect to, if a NAT or DNS name precedes --api-listen")
 	return func() {
+		for index, address := range addresses {
+			config.Ports[index].Listen = daemon.ChoosePortAddress(address, addresses)
+		}
 		config.APIOnAllPorts = !config.APIListen.IsValid() && len(config.Ports) > 1
 		advertised := netip.AddrPortFrom(config.Ports[0].Advertise.Addr(), cmp.Or(config.APIListen.Port(), defaultAPIPort))
 		config.APIListen = cmp.Or(config.APIListen, daemon.ChooseListenAddress(advertised))

@@ -21,7 +21,7 @@ func newControllerLoginCommand() *cobra.Command {
 	profileFlag := command.Flags().String("write-profile", "", "new client profile `file` (default: admin.yaml in the credentials directory)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var settings nodeconfig.Controller
-		if err := nodeconfig.Read(*configPath, &settings); err != nil {
+		if err := readNodeConfig(*configPath, &settings); err != nil {
 			return err
 		}
 		profilePath := cmp.Or(*profileFlag, daemon.GetAdminProfilePath(&settings))

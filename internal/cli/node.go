@@ -72,12 +72,20 @@ TOKEN is a single-use join token, or "-" to read one from standard input.`,
 	return command
 }
 
+// readNodeConfig fails with exit code 2, after which systemd does not restart a node.
+func readNodeConfig(path string, config nodeconfig.Config) error {
+	if err := nodeconfig.Read(path, config); err != nil {
+		return exitError{err, 2}
+	}
+	return nil
+}
+
 func newRunCommand[C nodeconfig.Config](role string, config C, run func(context.Context, C, io.Writer) error) *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run the node until SIGINT or SIGTERM", Args: cobra.NoArgs}
 	configPath := addConfigFlag(command, role)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := nodeconfig.Read(*configPath, config); err != nil {
-			return exitError{err, 2}
+		if err := readNodeConfig(*configPath, config); err != nil {
+			return err
 		}
 		return run(command.Context(), config, command.ErrOrStderr())
 	}

@@ -43,9 +43,16 @@ func prepareNode(configPath string, config *nodeconfig.Common) error {
 	)
 }
 
-// createWritableDirectory applies mode only to path itself, because a service user must traverse its parents.
+// createDirectory ignores the umask, and applies mode only to path itself, because a service user must traverse its parents.
+func createDirectory(path string, mode os.FileMode) error {
+	if _, err := os.Lstat(path); !os.IsNotExist(err) || filepath.Dir(path) == path {
+		return os.MkdirAll(path, mode)
+	}
+	return cmp.Or(createDirectory(filepath.Dir(path), 0o755), os.MkdirAll(path, mode), os.Chmod(path, mode))
+}
+
 func createWritableDirectory(path string, mode os.FileMode) error {
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(path)), 0o755), os.MkdirAll(path, mode)); err != nil {
+	if err := createDirectory(filepath.Clean(path), mode); err != nil {
 		return err
 	}
 	if err := unix.Access(path, unix.R_OK|unix.W_OK); err != nil {

@@ -70,11 +70,19 @@ func JoinPoP(ctx context.Context, tokenText, configPath string, config *nodeconf
 }
 
 func addDeclaredPorts(config *nodeconfig.PoP, declaredPorts []*vasterlinev1.Port, member *vasterlinev1.Member) {
+	configuredCount := len(config.Ports)
 	for _, declared := range declaredPorts {
 		isConfigured := slices.ContainsFunc(config.Ports, func(port nodeconfig.PoPPort) bool { return port.Provider == declared.Provider })
 		if advertised, err := netip.ParseAddrPort(member.Addresses[declared.Provider]); err == nil && !isConfigured {
-			config.Ports = append(config.Ports, nodeconfig.PoPPort{Provider: declared.Provider, Listen: ChooseListenAddress(advertised)})
+			config.Ports = append(config.Ports, nodeconfig.PoPPort{Provider: declared.Provider, Listen: advertised})
 		}
+	}
+	var addresses []netip.AddrPort
+	for _, port := range config.Ports {
+		addresses = append(addresses, port.Listen)
+	}
+	for index := configuredCount; index < len(addresses); index++ {
+		config.Ports[index].Listen = ChoosePortAddress(addresses[index], addresses)
 	}
 }
 

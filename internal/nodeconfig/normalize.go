@@ -45,6 +45,11 @@ func (c *Common) Normalize(baseDirectory string) error {
 	)
 }
 
+// HasListenConflict reports whether a host cannot bind both a and b.
+func HasListenConflict(a, b netip.AddrPort) bool {
+	return a == b || a.Port() == b.Port() && a.Addr().Is4() == b.Addr().Is4() && (a.Addr().IsUnspecified() || b.Addr().IsUnspecified())
+}
+
 // validatePorts checks the providers and listen addresses of ports.
 func validatePorts(ports []Port) error {
 	err := checkKey(len(ports) >= 1 && len(ports) <= wire.MaxProviders, "ports",
@@ -53,7 +58,7 @@ func validatePorts(ports []Port) error {
 		port, keyPath := ports[index], fmt.Sprintf("ports.%d.", index)
 		err = cmp.Or(
 			checkKey(port.Listen.Port() != 0, keyPath+"listen", "an IP address and a non-zero port are required"),
-			checkKey(!slices.ContainsFunc(ports[:index], func(other Port) bool { return other.Listen == port.Listen }),
+			checkKey(!slices.ContainsFunc(ports[:index], func(other Port) bool { return HasListenConflict(other.Listen, port.Listen) }),
 				keyPath+"listen", "%s is used by another port", port.Listen),
 			checkKey(port.Provider == "" || !slices.ContainsFunc(ports[:index], func(other Port) bool { return other.Provider == port.Provider }),
 				keyPath+"provider", "%q is used by another port", port.Provider),
