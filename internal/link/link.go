@@ -108,6 +108,9 @@ func New(monitor *Monitor, phase time.Duration) *Link {
 	return &Link{monitor: monitor, pool: &monitor.pool, phase: phase}
 }
 
+// GetConfirmedTime returns the send time of the latest datagram that the peer has acknowledged.
+func (l *Link) GetConfirmedTime() time.Duration { return l.confirmedAt }
+
 // SetProfile changes how the link is measured. Poll must follow.
 func (l *Link) SetProfile(profile Profile) {
 	if profile.IsLocal && !l.profile.IsLocal {

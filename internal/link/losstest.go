@@ -74,8 +74,9 @@ func (l *Link) admitBurst(now time.Duration, p *path, priority testPriority, act
 func (l *Link) planLossProbes(now time.Duration, current *path, actions *Actions) {
 	l.planFill(now, current, actions)
 	l.planOneWayTest(now, current, actions)
-	// The tests of all idle links between members would take the rate that the reported links need.
-	if l.isSeldomProbed() && now-l.lastTrafficAt > priorLifetime && (current.loss.isLossy || current.loss.isSuspect) {
+	// The tests of all idle links between members would take the rate that the reported links need. A link
+	// without a clean path is idle because of its loss, so traffic would return to it.
+	if l.isSeldomProbed() && l.selection.State() != health.Lossy && now-l.lastTrafficAt > priorLifetime && (current.loss.isLossy || current.loss.isSuspect) {
 		current.loss = lossTest{}
 	}
 	if !l.profile.IsMetered || l.hasTraffic(now) {

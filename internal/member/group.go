@@ -31,6 +31,7 @@ type Group struct {
 	reported wire.MemberSet
 	// unconfirmed holds the members without a status since the link to lastFailed failed. The whole PoP may have.
 	unconfirmed wire.MemberSet
+	lossy       wire.MemberSet
 	lastFailed  wire.MemberIndex
 	states      [wire.MaxMembers]health.State
 	statuses    [wire.MaxMembers]wire.MemberStatus
@@ -84,6 +85,11 @@ func (g *Group) SetState(index wire.MemberIndex, state health.State) (toCheck wi
 		g.states[index] = state
 	})
 	return toCheck
+}
+
+// SetLossy records the members whose links are lossy, unlike the link to the representative.
+func (g *Group) SetLossy(lossy wire.MemberSet) {
+	g.update(func() { g.lossy = lossy })
 }
 
 // SetStatus records what a member has just announced, and returns the members whose links must be checked now.
@@ -163,6 +169,7 @@ func (g *Group) buildView() (view View) {
 	if g.unconfirmed.Contains(view.Representative) && g.joined.Contains(g.lastFailed) {
 		view.Representative = g.lastFailed
 	}
+	view.Eligible = applyPreferences(view.Eligible, ^g.lossy)
 	return view
 }
 

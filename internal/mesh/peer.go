@@ -160,6 +160,13 @@ func (p *Peer) GetLastHeardTime() time.Duration {
 	return p.lastHeardAt
 }
 
+// GetConfirmedTime is link.Link.GetConfirmedTime.
+func (p *Peer) GetConfirmedTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.link.GetConfirmedTime()
+}
+
 func (p *Peer) updateLink(update func()) {
 	p.mutex.Lock()
 	update()

@@ -58,13 +58,13 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	}
 	sourceID, siteID := wire.SiteID(binary.BigEndian.Uint32(plaintext)), wire.SiteID(binary.BigEndian.Uint32(plaintext[4:]))
 	site := w.node.sites.find(siteID)
-	w.reportLink(header, wire.Notice{Site: siteID, Reason: w.getSiteReason(site)})
+	w.reportLink(header, wire.Notice{Site: siteID, Reason: w.getSiteReason(siteID, site)})
 	if reason := w.checkDelivery(sourceID, siteID, header.FlowLabel()); reason != drop.None {
 		return reason
 	}
 	site.recordIngress(header.Segment(0).PoP())
-	counter := usage.NewKey(siteID, header.Class(), usage.Received, header.Segment(0).PoP())
-	return w.deliverPacket(site, getTreatment(header.Service(), w.countCopies(header)), packet, header.Copy(), counter)
+	treatment := getTreatment(header.Service(), w.countCopies(header))
+	return w.deliverToSite(site, wire.SitePacket{Site: siteID, Ingress: header.Segment(0).PoP(), Class: header.Class(), Treatment: treatment, Copy: header.Copy()}, packet)
 }
 
 // checkDelivery repeats the decision of the ingress on w.flow, because that PoP may hold an older revision.
@@ -86,14 +86,15 @@ func (w *worker) checkDelivery(source, destination wire.SiteID, flowLabel uint32
 }
 
 // deliverPacket sends the first copy of packet that arrives to site, which may be nil.
-func (w *worker) deliverPacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet, copyNumber uint8, counter usage.Key) drop.Reason {
+func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
 	if site == nil {
 		return drop.SiteUnreachable
 	}
+	treatment, copyNumber := delivery.Treatment, delivery.Copy
 	// No one machine sees all divergent copies, so the packet is counted where copy 0 arrives.
 	isAccepted := site.acceptCopy(w.Now(), packet.Tag, copyNumber)
 	if packet.Tag.IsDivergent && copyNumber == 0 || !packet.Tag.IsDivergent && isAccepted {
-		w.usage.AddBytes(counter, len(packet.Data))
+		w.usage.AddBytes(usage.NewKey(delivery.Site, delivery.Class, usage.Received, delivery.Ingress), len(packet.Data))
 	}
 	if !isAccepted {
 		return drop.SecondCopy

@@ -162,8 +162,8 @@ func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentLi
 	if egress.aggregate == nil {
 		destination := w.node.sites.find(packet.destination.ID)
 		destination.recordIngress(w.node.id)
-		counter := usage.NewKey(packet.destination.ID, packet.class.ID, usage.Received, 0)
-		return w.deliverPacket(destination, getTreatment(packet.class.Service, packet.class.Copies), packet.Packet, copyNumber, counter)
+		treatment := getTreatment(packet.class.Service, packet.class.Copies)
+		return w.deliverToSite(destination, wire.SitePacket{Site: packet.destination.ID, Class: packet.class.ID, Treatment: treatment, Copy: copyNumber}, packet.Packet)
 	}
 	recipient := packet.selectEgressLink(egress.aggregate.egress, copyNumber)
 	keys := recipient.peer.CurrentSession()

@@ -102,6 +102,8 @@ func (n *Node) updateMemberStatus() {
 	n.announceRouters(now)
 	n.sendSiteWatches(now)
 	n.sendPathSuspicions(config)
+	n.updateLossyMembers(now, config)
+	n.pruneSiblingSites(config)
 }
 
 // sendSiteWatches lets a standby learn which sites to avoid at which PoP before it gets their packets.

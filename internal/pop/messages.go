@@ -18,7 +18,7 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.answerProbe(header, probe)
 	} else if reply, _, ok := wire.ParseMessage[wire.ProbeReply](encoded); ok {
 		tracker.HandleProbeReply(now, header.Ingress(), reply)
-	} else if notice, _, ok := wire.ParseMessage[wire.Notice](encoded); ok {
+	} else if notice, ok := wire.ParseNotice(encoded); ok {
 		w.handleNotice(header.Ingress(), notice)
 	} else if probe, _, ok := wire.ParseMessage[wire.TraceProbe](encoded); ok {
 		w.answerTraceProbe(header, probe)
@@ -38,7 +38,7 @@ func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 		reply.SiteReason = health.ReportedDown
 		// The ingress may learn of a move before this PoP does, which cannot yet tell a stale session.
 		if site := w.config.policy.Site(probe.Site); site != nil && slices.Contains(w.findSiteMove(site).candidates, w.node.id) {
-			reply.SiteReason = w.getSiteReason(w.node.sites.find(probe.Site))
+			reply.SiteReason = w.getSiteReason(probe.Site, w.node.sites.find(probe.Site))
 		}
 	}
 	if probe.Retry {
@@ -103,16 +103,19 @@ func (w *worker) sendDueProbes() {
 			lists = w.listControlRoutes(request.Egress)
 		}
 		for _, segments := range lists {
-			w.sendProbe(segments, wire.ServiceExpedited, request.Probe)
+			w.sendProbe(segments, wire.ServiceExpedited, request.Flow, request.Probe)
 		}
 	}
 }
 
 // sendProbe asks the member that gets the packets of the probe's site. The probe must be admitted, or
 // share the datagram of a packet.
-func (w *worker) sendProbe(segments wire.SegmentList, service wire.Service, probe wire.Probe) {
+func (w *worker) sendProbe(segments wire.SegmentList, service wire.Service, flow wire.TransitFlow, probe wire.Probe) {
 	if egress := w.config.findNeighbor(segments.Egress()); egress != nil {
-		w.sealMessage(&wire.Stamp{Segments: segments, Kind: wire.PayloadRequest, Service: service, EgressMember: egress.selectLink(uint32(probe.Site), 0).index}, probe)
+		w.sealMessage(&wire.Stamp{
+			Segments: segments, Kind: wire.PayloadRequest, Service: service, FlowLabel: flow.Label, Copy: flow.Copy,
+			EgressMember: egress.selectLink(uint32(probe.Site), 0).index,
+		}, probe)
 	}
 }
 
@@ -163,6 +166,17 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	}
 	if sender.pop != &w.node.siblings {
 		return drop.WrongRole
+	}
+	if wire.ParseMessageType(encoded) == wire.MessageSitePacket {
+		return w.handleSiblingSitePacket(sender, encoded)
+	}
+	if query, _, ok := wire.ParseMessage[wire.SiteQuery](encoded); ok {
+		w.answerSiteQuery(sender, query.Site)
+		return drop.None
+	}
+	if reply, _, ok := wire.ParseMessage[wire.SiteReply](encoded); ok {
+		w.handleSiteReply(sender, reply)
+		return drop.None
 	}
 	if message, packet, ok := wire.ParseMessage[wire.RouterPacket](encoded); ok {
 		return w.deliverSiblingPacket(message.Site, packet)

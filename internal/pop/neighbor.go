@@ -24,6 +24,8 @@ type neighbor struct {
 	firstAggregate atomic.Pointer[aggregate]
 	// changedAt is when a link was last added, or isReachable last changed.
 	changedAt atomic.Int64
+	// hasUnreportedLoss means that the link to the PoP is lossy, unlike that of the designated member.
+	hasUnreportedLoss atomic.Bool
 
 	// These are guarded by Node.backboneMutex.
 	link        failover.Neighbor
@@ -47,8 +49,9 @@ type memberLink struct {
 	// relayedResponse is the last handshake response that was sent on untested routes.
 	relayedResponse  atomic.Pointer[string]
 	pendingHandshake pendingHandshake
-	// config is guarded by Node.configMutex.
-	config mesh.PeerConfig
+	// These are guarded by Node.configMutex.
+	config     mesh.PeerConfig
+	notLossyAt time.Duration
 
 	// These are guarded by reporter.mutex.
 	reportedDelays [wire.MaxProviders]reportedDelay

@@ -80,8 +80,9 @@ type Node struct {
 	isIsolated atomic.Bool
 
 	// siblings has no link to the node itself.
-	siblings neighbor
-	self     self
+	siblings     neighbor
+	self         self
+	siblingSites siblingSites
 
 	hasStuckWorker atomic.Bool
 	tenantUsages   [tenantUsageCount]scheduler.TenantUsage
@@ -134,6 +135,7 @@ func New(options Options) (*Node, error) {
 	node.snapshot.Store(&snapshot{policy: policy.NewTable()})
 	node.backbone.Store(&backboneStatus{})
 	node.siblings.id, node.self.Index, node.self.Siblings = options.ID, options.Member, &node.siblings.members
+	node.siblingSites.bySite = map[wire.SiteID]siblingSite{}
 	node.self.status.Store(&wire.MemberStatus{})
 	node.reporter.changes = make(chan struct{}, 1)
 	return node, nil

@@ -20,6 +20,7 @@ const (
 	noticeStatus
 	noticeICMP
 	noticeMembers
+	noticeSiteQuery
 	// noticeLink plus a health.Reason is a wire.Notice.
 	noticeLink
 )
@@ -85,6 +86,7 @@ func (s *attachedSite) mayHaveStaleSession() bool {
 func (w *worker) reportLink(header wire.RouteHeader, notice wire.Notice) {
 	if notice.Reason != health.NoFault && allowsReply(header) &&
 		w.isNoticeDue(noticeLink+noticeKind(notice.Reason), header.Ingress().Pack()<<16|uint32(notice.Next), uint32(notice.Site)) {
+		notice.Flow = wire.TransitFlow{Label: header.FlowLabel(), Copy: header.Copy()}
 		w.notifyIngress(header, notice.Site, notice)
 	}
 }

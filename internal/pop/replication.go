@@ -78,7 +78,7 @@ func (w *worker) sendProbedCopy(egress egressChoice, route *failover.Candidate, 
 	reason := w.sendCopy(egress, route.Segments, copyNumber, packet)
 	if reason == drop.None && route.Target != nil {
 		if probe, isDue := w.node.tracker.RecordUse(w.Now(), route.Target); isDue {
-			w.sendProbe(route.Segments, packet.class.Service, probe)
+			w.sendProbe(route.Segments, packet.class.Service, wire.TransitFlow{Label: packet.flowLabel, Copy: copyNumber}, probe)
 		}
 	}
 	return reason
@@ -139,7 +139,7 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 				break
 			}
 			if isNew {
-				w.sendProbe(detour.Segments, speculativeClass.Service, detour.Probe)
+				w.sendProbe(detour.Segments, speculativeClass.Service, wire.TransitFlow{Label: packet.flowLabel}, detour.Probe)
 			}
 			if hasCopies {
 				w.tagCopies(packet, first, egress)

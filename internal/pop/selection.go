@@ -76,7 +76,7 @@ func (w *worker) findSiteMove(site *policy.Site) siteMove {
 // packet can be sent there.
 func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice egressChoice, ok bool) {
 	if id == w.node.id {
-		choice.site = w.node.sites.find(packet.destination.ID).getGrade()
+		choice.site = w.gradeAccess(packet.destination.ID, w.node.sites.find(packet.destination.ID))
 		choice.rank = choice.site.Rank(packet.class.Service)
 		return choice, true
 	}

@@ -44,11 +44,11 @@ func (w *worker) pollConfigGate() time.Duration {
 }
 
 // getSiteReason sends ingress PoPs to the site's other PoP while this one is catching up.
-func (w *worker) getSiteReason(site *attachedSite) health.Reason {
+func (w *worker) getSiteReason(id wire.SiteID, site *attachedSite) health.Reason {
 	if w.node.isCatchingUp(w.Now()) {
 		return health.ReportedDown
 	}
-	return site.getGrade().Reason()
+	return w.gradeAccess(id, site).Reason()
 }
 
 // peerCatchUp holds the time until which another PoP is taken to be catching up. It expires, because

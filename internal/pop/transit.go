@@ -2,6 +2,7 @@ package pop
 
 import (
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
@@ -34,6 +35,8 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 	next := w.config.findNeighbor(nextID)
 	if grade := next.getGrade(); !grade.IsWorking() { // The packet is sent all the same, in case the alarm is false.
 		w.reportLink(header, wire.Notice{Next: nextID, Reason: grade.Reason()})
+	} else if next.hasUnreportedLoss.Load() {
+		w.reportLink(header, wire.Notice{Next: nextID, Reason: health.PacketLoss})
 	}
 	if next == nil {
 		return drop.UnknownPoP

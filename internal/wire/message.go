@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/health"
 )
@@ -76,6 +77,23 @@ type Notice struct {
 	Next   PoPID
 	Site   SiteID
 	Reason health.Reason
+	// Flow is that of the record that caused the notice.
+	Flow TransitFlow
+}
+
+// TransitFlow holds the fields of a RouteHeader that select the member of each transit PoP.
+type TransitFlow struct {
+	Label uint32
+	Copy  uint8
+}
+
+// ParseNotice also accepts a Notice that ends before its Flow, as those of version 0.2.0 do.
+func ParseNotice(encoded []byte) (Notice, bool) {
+	if ParseMessageType(encoded) != MessageNotice {
+		return Notice{}, false
+	}
+	notice, _, ok := ParseMessage[Notice](slices.Concat(encoded, make([]byte, binary.Size(TransitFlow{}))))
+	return notice, ok && notice.Flow.Copy <= 1
 }
 
 // HintedFlow includes the DSCP, because packets with one label can belong to several classes.

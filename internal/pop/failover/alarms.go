@@ -46,9 +46,14 @@ func (t *Tracker) HandleNotice(now time.Duration, sender wire.PoPID, notice wire
 		if !route.containsHop(failed) {
 			continue
 		}
+		if route.request.Flow = notice.Flow; notice.Reason == health.PacketLoss {
+			route.lossyAt = now
+			t.failRoute(now, route, failed, health.PacketLoss)
+			continue
+		}
 		wasWorking = wasWorking || route.Grade().Reason() == health.NoFault
 		if notice.Reason != health.Unresponsive {
-			t.failRoute(now, route, failed)
+			t.failRoute(now, route, failed, health.TimedOut)
 		} else if t.lowerGrade(now, route, convertReason(notice.Reason)) {
 			t.startProbing(now, route)
 		}
@@ -67,14 +72,14 @@ func convertReason(reason health.Reason) Grade {
 }
 
 // failRoute takes the zero failedHop if no notice names one. Failures at different hops are not flaps.
-func (t *Tracker) failRoute(now time.Duration, route *Target, failedHop hop) {
+func (t *Tracker) failRoute(now time.Duration, route *Target, failedHop hop, reason health.Reason) {
 	if route.failedHop != failedHop {
 		route.failedHop = failedHop
 		route.health.ForgetFlaps()
 	}
 	route.failedEpoch = route.epoch
-	route.health.RecordFault(now, health.TimedOut)
-	if t.lowerGrade(now, route, NewGrade(health.TimedOut)) {
+	route.health.RecordFault(now, reason)
+	if t.lowerGrade(now, route, NewGrade(reason)) {
 		t.startProbing(now, route)
 	}
 	route.isBrief = failedHop != hop{} && getAge(&route.loweredAt, now) < health.MinFlapDuration

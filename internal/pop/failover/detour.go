@@ -48,7 +48,7 @@ func (t *Tracker) SearchDetours(now time.Duration, choice *Choice) (_ DetourRoun
 		search.index = (search.index + transitStride) % len(transits)
 		transit := transits[(search.index+int(t.self)+int(egress))%len(transits)]
 		if list := wire.NewSegmentList(t.self, transit, egress); transit != egress && t.gradeLinks(list).IsWorking() {
-			search.round[foundCount] = ProbeRequest{wire.Probe{ID: detourProbeFlag | uint32(transit), SendTime: wire.NewTimestamp(now)}, list, egress}
+			search.round[foundCount] = ProbeRequest{Probe: wire.Probe{ID: detourProbeFlag | uint32(transit), SendTime: wire.NewTimestamp(now)}, Segments: list, Egress: egress}
 			foundCount++
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	retryInterval    = 200 * time.Millisecond
 	// A reply is overdue replyMargin after the round trip, which is initialRoundTrip until it is measured.
 	initialRoundTrip, replyMargin = 400 * time.Millisecond, 100 * time.Millisecond
+	// Most probes cross a lossy hop, and each causes another notice. lossNoticeLifetime outlasts the loss of two.
+	lossNoticeLifetime = 3*activeProbeInterval + initialRoundTrip
 	// maxUnansweredProbes in a row take a target down. They outlast a stall that takes no link down.
 	maxUnansweredProbes = 5
 	// Poll visits every pending target under the mutex that all workers need. Its least interval per
@@ -32,6 +34,8 @@ type ProbeRequest struct {
 	Probe    wire.Probe
 	Segments wire.SegmentList
 	Egress   wire.PoPID
+	// Flow is that of the last notice, so that only the transit members that have failed can end a fault.
+	Flow wire.TransitFlow
 }
 
 // pollQueue holds targets that Poll must visit. Its times may be read without the Tracker's mutex.
@@ -122,9 +126,14 @@ func (t *Tracker) HandleProbeReply(now time.Duration, sender wire.MemberID, repl
 	if reply.SiteReason == health.NoFault {
 		probed.nextProbeAt.Store(int64(sentAt + activeProbeInterval))
 	}
-	if probed.isSite() {
+	switch {
+	case probed.isSite():
 		t.updateSite(now, probed, reply.SiteReason)
-	} else {
+	case now-probed.lossyAt < lossNoticeLifetime:
+		probed.resetHealth(now)
+		probed.health.RecordFault(now, health.PacketLoss)
+		t.setGrade(probed, NewGrade(health.PacketLoss))
+	default:
 		if probed.isBrief { // The reply may come a second after the end of a stall, which is no flap.
 			probed.health.CancelFailure()
 		}
@@ -217,7 +226,7 @@ func (t *Tracker) detectTimeout(now time.Duration, polled *Target) {
 	case polled.isSite():
 		t.lowerGrade(now, polled, NewGrade(health.TimedOut))
 	default:
-		t.failRoute(now, polled, hop{})
+		t.failRoute(now, polled, hop{}, health.TimedOut)
 		if t.hasFailedLink(polled) { // That link has its own hold-down, which started seconds ago.
 			polled.health.ForgetFlaps()
 		}

@@ -47,6 +47,8 @@ type Target struct {
 	health             health.Health
 	// isBrief means that notices have failed the route, and none has come health.MinFlapDuration after the first.
 	isBrief bool
+	// lossyAt is the time of the last notice of health.PacketLoss.
+	lossyAt time.Duration
 }
 
 type hop struct{ from, to wire.PoPID }
