@@ -43,13 +43,30 @@ func (s state) containsAny(d difference) bool {
 		slices.ContainsFunc(d.addresses, func(address netip.Prefix) bool { return s.addresses[address] })
 }
 
+// restoreDevice sets device up, under the name that the rules select.
+func (k *kernel) restoreDevice(device netlink.Link) error {
+	if device.Attrs().Name != k.deviceName {
+		return cmp.Or(k.handle.LinkSetDown(device), k.handle.LinkSetName(device, k.deviceName), k.handle.LinkSetUp(device), errRepairing)
+	}
+	if device.Attrs().RawFlags&unix.IFF_UP == 0 {
+		return k.handle.LinkSetUp(device)
+	}
+	return nil
+}
+
 func (k *kernel) addElements(device netlink.Link, added difference) error {
 	return cmp.Or(
 		applyToEach("add address", added.addresses, func(address netip.Prefix) error {
-			return ignoreDisabledIPv6(getFamily(address.Addr()), k.handle.AddrAdd(device, &netlink.Addr{IPNet: convertPrefix(address), Flags: unix.IFA_F_NODAD}))
+			// The address's own route in the main table would return the site's packets to the PoP.
+			const flags = unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE
+			return ignoreDisabledIPv6(getFamily(address.Addr()), k.handle.AddrAdd(device, &netlink.Addr{IPNet: convertPrefix(address), Flags: flags}))
 		}),
 		applyToEach("add route", added.routes, func(r route) error {
-			return ignoreDisabledIPv6(getFamily(r.prefix.Addr()), k.handle.RouteReplace(k.encodeRoute(r)))
+			encoded := k.encodeRoute(r)
+			if r.gateway.IsValid() { // The kernel's own search for the gateway depends on the edge's rules.
+				encoded.SetFlag(netlink.FLAG_ONLINK)
+			}
+			return ignoreDisabledIPv6(getFamily(r.prefix.Addr()), k.handle.RouteReplace(encoded))
 		}),
 		applyToEach("add rule", added.rules, func(r rule) error { return ignoreDisabledIPv6(r.family, k.handle.RuleAdd(k.encodeRule(r))) }),
 	)
@@ -59,7 +76,7 @@ func (k *kernel) removeElements(device netlink.Link, removed difference) error {
 	slices.Reverse(removed.rules)
 	slices.Reverse(removed.routes)
 	return cmp.Or(
-		applyToEach("remove rule", removed.rules, func(r rule) error { return k.handle.RuleDel(k.encodeSelector(r)) }),
+		applyToEach("remove rule", removed.rules, func(r rule) error { return k.handle.RuleDel(k.encodeRule(r)) }),
 		applyToEach("remove route", removed.routes, func(r route) error {
 			encoded := k.encodeRoute(r)
 			encoded.Protocol, encoded.Scope = unix.RTPROT_UNSPEC, netlink.SCOPE_NOWHERE // These match any value.

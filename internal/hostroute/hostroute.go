@@ -8,6 +8,7 @@ package hostroute
 import (
 	"hash/crc32"
 	"net/netip"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
@@ -33,10 +34,26 @@ type Config struct {
 	// UplinkNames adds to the interfaces that have a default route or a route to one of PoPAddresses.
 	UplinkNames  []string
 	PoPAddresses []netip.Addr
+	// TunnelSources are the addresses that the edge's sockets are bound to.
+	TunnelSources []netip.Addr
 
 	SitePrefixes, RemotePrefixes []netip.Prefix
 	// KnownPrefixes are all that the tenant ever had. Those that no site has now are withdrawn.
 	KnownPrefixes []netip.Prefix
+	// BackupPrefixes are those of SitePrefixes that another site owns.
+	BackupPrefixes []netip.Prefix
+	// UnstoredPrefixes are those of KnownPrefixes that the disk lacks. The kernel keeps them for ListUnstoredPrefixes.
+	UnstoredPrefixes []netip.Prefix
+	// IsUnconfirmed means that the prefixes come from the disk, and may be outdated. The default routes of hubs that
+	// are installed then stay.
+	IsUnconfirmed bool
+}
+
+// isInSitePrefix reports whether one of SitePrefixes, other than a default route, covers prefix.
+func (c *Config) isInSitePrefix(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(c.SitePrefixes, func(own netip.Prefix) bool {
+		return !IsDefaultRoute(own) && own.Bits() <= prefix.Bits() && own.Contains(prefix.Addr())
+	})
 }
 
 // IsDefaultRoute reports whether prefix stands for the Internet, and not for addresses of the tenant.

@@ -26,13 +26,27 @@ type host struct {
 	addresses       []hostAddress
 	isUplink        map[int]bool // by link index
 	deviceAddresses map[netip.Prefix]bool
+	linkNames       map[int]string
+	// preferredSources are those of the routes that make a link an uplink.
+	preferredSources []netip.Addr
+	// preferredUplinks has the first choice of each table for an IP version that a PoP has.
+	preferredUplinks map[tableKey]uplinkChoice
+	// ambiguousRoutes are within the site's prefixes, on links that are uplinks only by their history.
+	ambiguousRoutes []mainRoute
+	// retainedHubPrefixes is for Config.IsUnconfirmed.
+	retainedHubPrefixes []netip.Prefix
 }
 
 type mainRoute struct {
-	prefix    netip.Prefix
-	gateway   netip.Addr
-	linkIndex int
+	prefix           netip.Prefix
+	gateway          netip.Addr
+	linkIndex        int
+	isAutoconfigured bool
 }
+
+type tableKey struct{ family, table int }
+
+type uplinkChoice struct{ linkIndex, metric int }
 
 type hostAddress struct {
 	prefix    netip.Prefix
@@ -44,49 +58,105 @@ type kernel struct {
 	handle          *netlink.Handle
 	deviceName      string
 	firstIdentifier int
-	// isUplink only grows: a link whose default route has expired still leads to the ISP.
-	isUplink map[int]bool
-	// routeCount is that of the last readState.
+	// tableHandle has the kernel select the routes of one table. It rejects the library's other dumps.
+	tableHandle *netlink.Handle
+	// deviceIndex identifies the TUN device after another program has renamed it.
+	deviceIndex int
+	// routeCount is that of the last readInstalled.
 	routeCount int
 }
 
 // openKernel opens the namespace of the calling thread.
 func openKernel(deviceName string) (*kernel, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	return &kernel{handle: handle, deviceName: deviceName, firstIdentifier: getFirstIdentifier(deviceName), isUplink: map[int]bool{}}, err
+	if err != nil {
+		return nil, err
+	}
+	k := &kernel{handle: handle, deviceName: deviceName, firstIdentifier: getFirstIdentifier(deviceName)}
+	if k.tableHandle, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		handle.Close()
+		return nil, err
+	}
+	return k, k.tableHandle.SetStrictCheck(true)
 }
 
-func (k *kernel) readState(config *Config) (*host, state, error) {
-	current, installed := &host{isUplink: k.isUplink}, newState(k.routeCount)
-	links, err := k.handle.LinkList()
-	for _, link := range links {
-		if attributes := link.Attrs(); attributes.Name == k.deviceName && link.Type() == "tuntap" {
-			current.device = link
-		} else if slices.Contains(config.UplinkNames, attributes.Name) {
-			k.isUplink[attributes.Index] = true
+// closeHandles does nothing if k is nil.
+func (k *kernel) closeHandles() {
+	if k != nil {
+		k.handle.Close()
+		k.tableHandle.Close()
+	}
+}
+
+// repeatInterrupted repeats a dump that a concurrent change has interrupted.
+func repeatInterrupted(dump func() error) (err error) {
+	const maxAttemptCount = 10
+	for range maxAttemptCount {
+		if err = dump(); err == nil {
+			return nil
+		} else if !errors.Is(err, netlink.ErrDumpInterrupted) {
+			break
 		}
 	}
-	err = cmp.Or(err, k.readAddresses(current, installed))
-	for _, family := range families {
-		err = cmp.Or(err, k.readRoutes(family, config, current, installed), ignoreDisabledIPv6(family, k.readRules(family, installed)))
+	return fmt.Errorf("list links, addresses, routes and rules: %w", err)
+}
+
+// readHost takes time in proportion to all routes of the host.
+func (k *kernel) readHost(config *Config) (current *host, err error) {
+	err = repeatInterrupted(func() error {
+		current = &host{isUplink: map[int]bool{}, preferredUplinks: map[tableKey]uplinkChoice{}}
+		return cmp.Or(k.readLinks(current), k.readHostRoutes(unix.AF_INET, config, current), k.readHostRoutes(unix.AF_INET6, config, current))
+	})
+	for index, name := range current.linkNames {
+		if slices.Contains(config.UplinkNames, name) && !current.isDevice(index) {
+			current.isUplink[index] = true
+		}
 	}
-	if err != nil {
-		return nil, state{}, fmt.Errorf("list links, addresses, routes and rules: %w", err)
-	}
+	return current, err
+}
+
+// readInstalled takes time in proportion to the edge's own routes. device is as in host.
+func (k *kernel) readInstalled() (device netlink.Link, installed state, err error) {
+	err = repeatInterrupted(func() error {
+		var current host
+		err := k.readLinks(&current)
+		device, installed = current.device, newState(k.routeCount)
+		installed.addresses = current.deviceAddresses
+		for _, family := range families {
+			err = cmp.Or(err, ignoreDisabledIPv6(family, k.readRules(family, installed)))
+			for table := range uint8(tableCount) {
+				err = cmp.Or(err, k.readTable(family, table, installed))
+			}
+		}
+		return err
+	})
 	k.routeCount = len(installed.routes)
-	return current, installed, nil
+	return device, installed, err
+}
+
+// readLinks also reads their addresses.
+func (k *kernel) readLinks(current *host) error {
+	current.linkNames, current.deviceAddresses = map[int]string{}, map[netip.Prefix]bool{}
+	links, err := k.handle.LinkList()
+	for _, link := range links {
+		attributes := link.Attrs()
+		current.linkNames[attributes.Index] = attributes.Name
+		if (attributes.Name == k.deviceName || attributes.Index == k.deviceIndex) && link.Type() == "tuntap" {
+			current.device, k.deviceIndex = link, attributes.Index
+		}
+	}
+	return cmp.Or(err, k.readAddresses(current))
 }
 
 func (h *host) isDevice(linkIndex int) bool {
 	return h.device != nil && h.device.Attrs().Index == linkIndex
 }
 
-func (k *kernel) readAddresses(current *host, installed state) error {
-	current.deviceAddresses = installed.addresses
+func (k *kernel) readAddresses(current *host) error {
 	addresses, err := k.handle.AddrList(nil, netlink.FAMILY_ALL)
 	for _, address := range addresses {
 		if current.isDevice(address.LinkIndex) {
-			installed.addresses[convertIPNet(address.IPNet)] = true
+			current.deviceAddresses[convertIPNet(address.IPNet)] = true
 		} else if address.Scope == unix.RT_SCOPE_UNIVERSE {
 			current.addresses = append(current.addresses, hostAddress{convertIPNet(address.IPNet), address.LinkIndex})
 		}
@@ -94,15 +164,29 @@ func (k *kernel) readAddresses(current *host, installed state) error {
 	return err
 }
 
-func (k *kernel) readRoutes(family int, config *Config, current *host, installed state) error {
+func (k *kernel) readTable(family int, table uint8, installed state) error {
+	err := k.tableHandle.RouteListFilteredIter(family, &netlink.Route{Table: k.firstIdentifier + int(table)}, netlink.RT_FILTER_TABLE, func(listed netlink.Route) bool {
+		own := route{table: table, prefix: convertIPNet(listed.Dst), routeType: uint8(listed.Type), metric: uint32(listed.Priority), gateway: convertIP(listed.Gw)}
+		if listed.Type == unix.RTN_UNICAST {
+			own.linkIndex = int32(listed.LinkIndex)
+		}
+		installed.routes[own] = true
+		return true
+	})
+	if errors.Is(err, unix.ENOENT) { // The table has never had a route.
+		return nil
+	}
+	return err
+}
+
+func (k *kernel) readHostRoutes(family int, config *Config, current *host) error {
+	hasPoP := slices.ContainsFunc(config.PoPAddresses, func(address netip.Addr) bool { return getFamily(address) == family })
 	return k.handle.RouteListFilteredIter(family, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(listed netlink.Route) bool {
 		prefix := convertIPNet(listed.Dst)
 		if table := listed.Table - k.firstIdentifier; table >= 0 && table < tableCount {
-			own := route{table: uint8(table), prefix: prefix, routeType: uint8(listed.Type), metric: uint32(listed.Priority), gateway: convertIP(listed.Gw)}
-			if listed.Type == unix.RTN_UNICAST && listed.Gw == nil {
-				own.linkIndex = int32(listed.LinkIndex)
+			if config.IsUnconfirmed && table == hubTable && listed.Type == unix.RTN_UNREACHABLE && IsDefaultRoute(prefix) {
+				current.retainedHubPrefixes = append(current.retainedHubPrefixes, prefix)
 			}
-			installed.routes[own] = true
 			return true
 		}
 		for _, hop := range append(listed.MultiPath, &netlink.NexthopInfo{LinkIndex: listed.LinkIndex, Gw: listed.Gw}) {
@@ -110,10 +194,16 @@ func (k *kernel) readRoutes(family int, config *Config, current *host, installed
 				continue
 			}
 			if IsDefaultRoute(prefix) || slices.ContainsFunc(config.PoPAddresses, prefix.Contains) {
-				k.isUplink[hop.LinkIndex] = true
+				current.isUplink[hop.LinkIndex] = true
+				current.preferredSources = append(current.preferredSources, convertIP(listed.Src))
+				key := tableKey{family, listed.Table}
+				if best, isKnown := current.preferredUplinks[key]; hasPoP && (!isKnown || listed.Priority < best.metric) {
+					current.preferredUplinks[key] = uplinkChoice{hop.LinkIndex, listed.Priority}
+				}
 			}
 			if listed.Table == unix.RT_TABLE_MAIN {
-				current.mainRoutes = append(current.mainRoutes, mainRoute{prefix, convertIP(hop.Gw), hop.LinkIndex})
+				isAutoconfigured := listed.Protocol == unix.RTPROT_DHCP || listed.Protocol == unix.RTPROT_RA
+				current.mainRoutes = append(current.mainRoutes, mainRoute{prefix, convertIP(hop.Gw), hop.LinkIndex, isAutoconfigured})
 			}
 		}
 		return true
@@ -123,8 +213,8 @@ func (k *kernel) readRoutes(family int, config *Config, current *host, installed
 func (k *kernel) readRules(family int, installed state) error {
 	rules, err := k.handle.RuleList(family)
 	for _, listed := range rules {
-		if step := listed.Priority - k.firstIdentifier; step >= 0 && step <= stepEnd && listed.Protocol == ownProtocol {
-			installed.rules[rule{family, step, convertIPNet(listed.Src), convertIPNet(listed.Dst)}] = true
+		if decoded, isOwn := k.decodeRule(family, &listed); isOwn {
+			installed.rules[decoded] = true
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package hostroute
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/gaissmai/bart"
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ const (
 	throwMetric
 	deviceMetric
 	unreachableMetric
+	// unstoredMetric marks Config.UnstoredPrefixes in guardTable.
+	unstoredMetric
 )
 
 type route struct {
@@ -32,7 +35,7 @@ type route struct {
 	table     uint8
 	routeType uint8
 	metric    uint32
-	// linkIndex is set only for a unicast route without a gateway.
+	// linkIndex is set only for a unicast route.
 	linkIndex int32
 }
 
@@ -47,9 +50,17 @@ func newState(routeCount int) state {
 	return state{make(map[route]bool, routeCount), map[rule]bool{}, map[netip.Prefix]bool{}}
 }
 
-// planner computes the desired state.
-type planner struct {
+// plan is the desired state.
+type plan struct {
 	state
+	// err tells why a part of the site stays unreachable in that state.
+	err    error
+	filter *routeFilter
+}
+
+// planner computes a plan.
+type planner struct {
+	plan
 	config *Config
 	host   *host
 	// isLocal maps the tenant's present and withdrawn prefixes to whether this site receives their packets.
@@ -58,29 +69,40 @@ type planner struct {
 	isLAN bart.Table[bool]
 	// hubPrefixes are the default routes of other sites.
 	hubPrefixes bart.Lite
+	// isInSite holds the links with an address of the site, by index.
+	isInSite map[int]bool
+	// gatewayRoutes are those of lan_routes that have a link.
+	gatewayRoutes bart.Table[route]
+	// lanRanges are the widest routes of the main table that may take a packet that the edge's tables pass on.
+	lanRanges bart.Lite
 }
 
-func planState(config *Config, host *host) state {
-	p := &planner{state: newState(2 * max(len(config.KnownPrefixes), len(config.RemotePrefixes))), config: config, host: host}
+func planState(config *Config, host *host) *plan {
+	p := &planner{config: config, host: host, isInSite: map[int]bool{}}
+	p.state = newState(2 * max(len(config.KnownPrefixes), len(config.RemotePrefixes)))
 	p.addPresentPrefixes()
 	p.planAddresses()
-	p.classifyMainRoutes()
+	for _, address := range host.addresses {
+		p.isInSite[address.linkIndex] = p.isInSite[address.linkIndex] || p.isSiteAddress(address)
+	}
 	p.addWithdrawnPrefixes()
+	p.classifyMainRoutes()
+	p.resolveLANRoutes()
 	for prefix := range p.isLocal.All() {
 		p.planRoutes(prefix)
 	}
-	for prefix := range p.isLAN.All() {
+	for prefix := range p.isLAN.AllSorted() { // A route precedes those that it covers.
 		p.planRoutes(prefix)
 	}
-	for _, configured := range config.LANRoutes {
-		p.routes[route{table: tenantTable, prefix: configured.Prefix, routeType: unix.RTN_UNICAST, metric: gatewayMetric, gateway: configured.Via}] = true
+	for _, prefix := range config.UnstoredPrefixes {
+		p.routes[route{table: guardTable, prefix: prefix, routeType: unix.RTN_UNREACHABLE, metric: unstoredMetric}] = true
 	}
 	p.planRules()
-	return p.state
+	return &plan{p.state, p.err, p.buildRouteFilter()}
 }
 
 func (p *planner) addPresentPrefixes() {
-	for _, prefix := range p.config.RemotePrefixes {
+	for _, prefix := range slices.Concat(p.config.RemotePrefixes, p.host.retainedHubPrefixes) {
 		p.isLocal.Insert(prefix, false)
 		if IsDefaultRoute(prefix) {
 			p.hubPrefixes.Insert(prefix)
@@ -106,6 +128,16 @@ func (p *planner) isSiteAddress(address hostAddress) bool {
 	return isLocal && (!IsDefaultRoute(cover) || !p.host.isUplink[address.linkIndex])
 }
 
+// receivesReplies is false for an address of a backup prefix, whose packets go to the owner.
+func (p *planner) receivesReplies(address hostAddress) bool {
+	for cover := range p.isLocal.Supernets(newHostPrefix(address.prefix.Addr())) {
+		if slices.Contains(p.config.SitePrefixes, cover) {
+			return p.isSiteAddress(address) && !slices.Contains(p.config.BackupPrefixes, cover)
+		}
+	}
+	return false
+}
+
 // planAddresses makes the kernel choose a source that the PoPs accept, for the host's packets and ICMP errors.
 func (p *planner) planAddresses() {
 	if p.host.device == nil {
@@ -124,22 +156,9 @@ func (p *planner) planAddresses() {
 	}
 	for _, isPreferred := range preferences {
 		for _, address := range p.host.addresses {
-			if family := getFamily(address.prefix.Addr()); !hasFamily[family] && isPreferred(address.prefix) && p.isSiteAddress(address) {
+			if family := getFamily(address.prefix.Addr()); !hasFamily[family] && isPreferred(address.prefix) && p.receivesReplies(address) {
 				p.addresses[newHostPrefix(address.prefix.Addr())], hasFamily[family] = true, true
 			}
-		}
-	}
-}
-
-// classifyMainRoutes counts an uplink with an address of the site as its LAN: the edge has one interface there.
-func (p *planner) classifyMainRoutes() {
-	isInSite := map[int]bool{}
-	for _, address := range p.host.addresses {
-		isInSite[address.linkIndex] = isInSite[address.linkIndex] || p.isSiteAddress(address)
-	}
-	for _, main := range p.host.mainRoutes {
-		if wasLAN, isKnown := p.isLAN.Get(main.prefix); !IsDefaultRoute(main.prefix) && (wasLAN || !isKnown) {
-			p.isLAN.Insert(main.prefix, !p.host.isUplink[main.linkIndex] || isInSite[main.linkIndex] || main.prefix.Addr().IsLinkLocalUnicast())
 		}
 	}
 }
@@ -152,13 +171,21 @@ func (p *planner) planRoutes(prefix netip.Prefix) {
 	if IsDefaultRoute(cover) {
 		table = hubTable
 	}
+	// The routes below would hide a wider one of lan_routes.
+	if gateway, hasGateway := p.gatewayRoutes.LookupPrefix(prefix); hasGateway && table == tenantTable &&
+		(isLocal || gateway.prefix.Bits() >= cover.Bits()) && (!isLAN || main.Bits() <= gateway.prefix.Bits()) {
+		gateway.prefix = prefix
+		p.routes[gateway] = true
+	}
 	switch {
 	case !isCovered:
+	case table == hubTable && !isLocal && !isLAN && prefix != cover && !p.isInLANRange(prefix): // The hub's route decides.
 	case isLocal && IsDefaultRoute(cover):
 		p.addThrowRoutes(table, prefix)
 	case isLocal && !hasMainRoute, isLAN && (isLocal || main.Bits() >= cover.Bits()):
 		p.addThrowRoutes(table, prefix)
 		p.addUnreachableRoute(guardTable, prefix)
+		p.lanRanges.Insert(p.findLANRange(prefix))
 	default:
 		p.addUnreachableRoute(table, prefix)
 		if !isLocal && p.host.device != nil {

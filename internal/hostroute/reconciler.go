@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
@@ -31,30 +32,40 @@ var (
 // Reconciler makes one network namespace follow a Config. What it installs outlives it, except the
 // routes through the TUN device. Only SubmitConfig and GetError may run concurrently with other methods.
 type Reconciler struct {
-	kernel  *kernel
-	events  *nl.NetlinkSocket
-	config  atomic.Pointer[Config]
-	changed chan struct{}
-	err     atomic.Pointer[error]
+	// hostKernel reads the host for a plan, and kernel installs it. They work concurrently, so that a repair does
+	// not wait for the dump of a large routing table.
+	hostKernel, kernel *kernel
+	history            linkHistory
+	events             *nl.NetlinkSocket
+	config             atomic.Pointer[Config]
+	// changed requests a plan, and unverified the installation of the latest.
+	changed, unverified chan struct{}
+	latest              atomic.Pointer[plan]
+	// filter is nil while a plan for another Config is being made.
+	filter        atomic.Pointer[routeFilter]
+	plannedConfig *Config
+	err           atomic.Pointer[error]
 	// confirmed is what the last pass found in the kernel. Only its loss is damage: the rest may be new, or unsupported.
 	confirmed state
 }
 
 // Open changes nothing yet. namespacePath is as for namespace.Run.
 func Open(namespacePath string, config *Config) (*Reconciler, error) {
-	r := &Reconciler{changed: make(chan struct{}, 1)}
+	r := &Reconciler{changed: make(chan struct{}, 1), unverified: make(chan struct{}, 1), history: linkHistory{map[int]bool{}, map[int]bool{}, map[int]bool{}}}
 	err := namespace.Run(namespacePath, func() (err error) {
 		if r.kernel, err = openKernel(config.DeviceName); err != nil {
 			return err
 		}
-		r.events, err = nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR,
-			unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE)
-		if err != nil {
-			r.kernel.handle.Close()
+		if r.hostKernel, err = openKernel(config.DeviceName); err != nil {
+			return err
 		}
+		r.events, err = nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR,
+			unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_NEXTHOP)
 		return err
 	})
 	if err != nil {
+		r.kernel.closeHandles()
+		r.hostKernel.closeHandles()
 		return nil, fmt.Errorf("open netlink socket: %w", err)
 	}
 	r.err.Store(&errNotInstalled)
@@ -65,20 +76,14 @@ func Open(namespacePath string, config *Config) (*Reconciler, error) {
 // Close leaves the kernel's state as it is.
 func (r *Reconciler) Close() {
 	r.events.Close()
-	r.kernel.handle.Close()
+	r.kernel.closeHandles()
+	r.hostKernel.closeHandles()
 }
 
 // SubmitConfig replaces the Config without blocking. Its DeviceName must stay the same.
 func (r *Reconciler) SubmitConfig(config *Config) {
 	r.config.Store(config)
-	r.requestPass()
-}
-
-func (r *Reconciler) requestPass() {
-	select {
-	case r.changed <- struct{}{}:
-	default:
-	}
+	notifyChannel(r.changed)
 }
 
 // GetError returns why the kernel's state is incomplete, or nil.
@@ -87,73 +92,101 @@ func (r *Reconciler) GetError() error { return *r.err.Load() }
 // Run reconciles after each change until ctx ends.
 func (r *Reconciler) Run(ctx context.Context, logger *slog.Logger) {
 	go r.watchEvents()
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		runPasses(ctx, r.changed, func() bool {
+			defer notifyChannel(r.unverified)
+			return r.updatePlan()
+		})
+	})
+	runPasses(ctx, r.unverified, func() bool {
+		previous, err := r.GetError(), r.installPlan()
+		if err != nil && (previous == nil || previous.Error() != err.Error()) {
+			logger.Error("cannot install routes; retrying", "error", err)
+		}
+		return err == nil
+	})
+}
+
+// runPasses calls pass after each request, and again if it has failed.
+func runPasses(ctx context.Context, requests <-chan struct{}, pass func() (ok bool)) {
 	var retry <-chan time.Time
 	for {
 		select {
-		case <-r.changed:
+		case <-requests:
 		case <-retry:
 		case <-ctx.Done():
 			return
 		}
-		previous := r.GetError()
-		if err := r.Reconcile(); err != nil {
+		if !pass() {
 			retry = time.After(retryInterval)
-			if previous == nil || previous.Error() != err.Error() {
-				logger.Error("cannot install routes; retrying", "error", err)
-			}
 		}
 		_ = ctxtime.Sleep(ctx, minPassInterval) // The select reports the end of ctx.
 	}
 }
 
-// watchEvents ignores the content of events, because the kernel removes some IPv4 routes without
-// one. So an overflow loses nothing. It returns after Close.
-func (r *Reconciler) watchEvents() {
-	for {
-		if _, _, err := r.events.Receive(); err != nil && !errors.Is(err, unix.ENOBUFS) {
-			return
-		}
-		r.requestPass()
-	}
+// Reconcile makes one pass. It continues after a failure and returns the first error.
+func (r *Reconciler) Reconcile() error {
+	r.updatePlan()
+	return r.installPlan()
 }
 
-// Reconcile makes one pass. It continues after a failure and returns the first error.
-func (r *Reconciler) Reconcile() (err error) {
-	defer func() { r.err.Store(&err) }()
+// updatePlan stores a plan without a state if it cannot read the host.
+func (r *Reconciler) updatePlan() (ok bool) {
 	config := r.config.Load()
-	current, installed, err := r.readConsistentState(config)
-	if err != nil {
-		return err
+	if config != r.plannedConfig {
+		r.plannedConfig = config
+		r.filter.Store(nil)
 	}
-	desired := planState(config, current)
+	current, err := r.hostKernel.readHost(config)
+	desired := &plan{err: err}
+	if err == nil {
+		r.history.addFormerUplinks(config, current)
+		desired = planState(config, current)
+	}
+	r.latest.Store(desired)
+	r.filter.Store(desired.filter)
+	return err == nil
+}
+
+func (r *Reconciler) installPlan() (err error) {
+	defer func() { r.err.Store(&err) }()
+	device, installed, err := r.kernel.readInstalled()
+	desired := cmp.Or(r.latest.Load(), &plan{err: errNotInstalled})
+	if err != nil || desired.routes == nil {
+		return cmp.Or(err, desired.err)
+	}
 	missing := desired.subtract(installed)
 	if r.confirmed.containsAny(missing) {
 		r.err.Store(&errRepairing)
 	}
 	r.confirmed = installed
-	if current.device != nil && current.device.Attrs().RawFlags&unix.IFF_UP == 0 {
-		err = r.kernel.handle.LinkSetUp(current.device)
+	if device == nil { // It may have been deleted since the plan.
+		missing.addresses = nil
+	} else {
+		err = r.kernel.restoreDevice(device)
 	}
-	return cmp.Or(err, r.kernel.addElements(current.device, missing), r.kernel.removeElements(current.device, installed.subtract(desired)))
+	return cmp.Or(err, r.kernel.addElements(device, missing), r.kernel.removeElements(device, installed.subtract(desired.state)), desired.err)
+}
+
+// ListUnstoredPrefixes returns the Config.UnstoredPrefixes that an earlier Reconciler has installed.
+func (r *Reconciler) ListUnstoredPrefixes() (prefixes []netip.Prefix, err error) {
+	_, installed, err := r.kernel.readInstalled()
+	for listed := range installed.routes {
+		if listed.table == guardTable && listed.metric == unstoredMetric {
+			prefixes = append(prefixes, listed.prefix)
+		}
+	}
+	return prefixes, err
 }
 
 // Erase removes all routes and rules. Packets for the tenant then follow the host's own routes.
 func (r *Reconciler) Erase() error {
-	current, installed, err := r.readConsistentState(r.config.Load())
+	device, installed, err := r.kernel.readInstalled()
 	if err != nil {
 		return err
 	}
 	installed.addresses = nil // They end with the device.
-	return r.kernel.removeElements(current.device, installed.subtract(state{}))
-}
-
-// readConsistentState repeats a dump that a concurrent change has interrupted.
-func (r *Reconciler) readConsistentState(config *Config) (current *host, installed state, err error) {
-	const maxAttemptCount = 10
-	for range maxAttemptCount {
-		if current, installed, err = r.kernel.readState(config); !errors.Is(err, netlink.ErrDumpInterrupted) {
-			break
-		}
-	}
-	return current, installed, err
+	return r.kernel.removeElements(device, installed.subtract(state{}))
 }

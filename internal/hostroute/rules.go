@@ -2,141 +2,106 @@ package hostroute
 
 import (
 	"net/netip"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// Steps of a route lookup, as offsets of rule priorities from the first identifier.
+// Steps of a route lookup, as offsets of rule priorities from the first identifier. The rules of one step
+// may be in any order. While the rules of version 0.2.0 are being replaced, each step holds those of both.
 const (
+	// stepSkipTunnel also holds the rules of planEarlyLANRules.
 	stepSkipTunnel = iota
 	stepSelectForwarded
 	// Only the host's own packets take the steps up to stepSiteTenant. A reverse-path filter looks up
-	// the source of a tunnel packet without its mark, so it needs stepSkipPoP.
+	// the source of a tunnel packet without its mark, so it needs stepSkipPoP if the tunnel has an address of the site.
 	stepSkipPoP
 	stepSelectSiteSource
 	stepSelectUplinkSource
 	// An ICMP error about a forwarded packet has no source address yet, and quotes a customer's packet.
 	stepSelectICMPError
 	stepSelectICMPTimeExceeded
+	// stepHost holds the exemptions.
 	stepHost
-	stepSkipUplinkNetwork
 	stepHostTenant
+	stepHostLAN
 	stepSkipHub
 	stepSiteTenant
 	stepSiteHub
 	stepLAN
+	stepRefuseHub
+	// stepGuard refuses the tenant's prefixes, and all decrypted packets: the PoP may have given the site a
+	// prefix that the edge does not know yet.
 	stepGuard
-	// stepRefuseDecrypted covers a prefix that the PoP has given the site before the edge knows it.
-	stepRefuseDecrypted
 	stepEnd
 )
 
-// rule is one rule of a step. The step determines its other selectors and its action.
+// mainTable extends the table offsets for rules. Like noTable, it is none of the edge's.
+const (
+	mainTable = tableCount + iota
+	noTable
+)
+
+// rule is one rule of a step. Its fields determine its other selectors. It looks up table, or jumps to target,
+// or else refuses the packet, unless it is only the target of other rules.
 type rule struct {
 	family, step        int
 	source, destination netip.Prefix
+	table, target       int
+	// minBits is the length of the shortest route that the lookup accepts.
+	minBits int
 }
 
-func (p *planner) planRules() {
-	for _, family := range families {
-		for _, step := range [...]int{
-			stepSkipTunnel, stepSelectForwarded, stepSelectICMPError, stepHost, stepHostTenant, stepSkipHub,
-			stepSiteTenant, stepSiteHub, stepLAN, stepGuard, stepRefuseDecrypted, stepEnd,
-		} {
-			p.rules[rule{family: family, step: step}] = true
-		}
-	}
-	p.rules[rule{family: unix.AF_INET, step: stepSelectICMPTimeExceeded}] = true
-	for _, prefix := range p.config.SitePrefixes {
-		if family := getFamily(prefix.Addr()); IsDefaultRoute(prefix) {
-			delete(p.rules, rule{family: family, step: stepRefuseDecrypted})
-		} else {
-			p.rules[rule{family: family, step: stepSelectSiteSource, source: prefix}] = true
-		}
-	}
-	for _, address := range p.host.addresses {
-		if source := address.prefix.Addr(); p.host.isUplink[address.linkIndex] {
-			p.rules[rule{family: getFamily(source), step: stepSelectUplinkSource, source: newHostPrefix(source)}] = true
-		}
-	}
-	p.planExemptions()
-}
-
-// planExemptions keeps for the host what its uplinks need, where a prefix of the tenant covers it.
-func (p *planner) planExemptions() {
-	for _, address := range p.config.PoPAddresses {
-		p.addExemption(stepSkipPoP, newHostPrefix(address))
-	}
-	for _, main := range p.host.mainRoutes {
-		if main.gateway.IsGlobalUnicast() && p.host.isUplink[main.linkIndex] {
-			p.addExemption(stepSkipUplinkNetwork, newHostPrefix(main.gateway))
-		}
-	}
-	for prefix, isLAN := range p.isLAN.All() {
-		if !isLAN && !p.hasLongerPrefix(prefix) && !slices.Contains(p.config.SitePrefixes, prefix) {
-			p.addExemption(stepSkipUplinkNetwork, prefix)
-		}
-	}
-}
-
-func (p *planner) addExemption(step int, destination netip.Prefix) {
-	if _, isCovered := p.isLocal.LookupPrefix(destination); isCovered {
-		p.rules[rule{family: getFamily(destination.Addr()), step: step, destination: destination}] = true
-	}
-}
-
-func (p *planner) hasLongerPrefix(prefix netip.Prefix) bool {
-	for subnet := range p.isLocal.Subnets(prefix) {
-		if subnet != prefix {
-			return true
-		}
-	}
-	return false
-}
-
-// encodeSelector returns what identifies r to the kernel.
-func (k *kernel) encodeSelector(r rule) *netlink.Rule {
-	encoded := netlink.NewRule()
-	encoded.Family, encoded.Priority, encoded.Protocol = r.family, k.firstIdentifier+r.step, ownProtocol
-	encoded.Src, encoded.Dst = convertPrefix(r.source), convertPrefix(r.destination)
-	return encoded
-}
-
+// encodeRule sets every selector, because for a deletion the kernel takes a missing one as a wildcard.
 func (k *kernel) encodeRule(r rule) *netlink.Rule {
-	encoded, first := k.encodeSelector(r), k.firstIdentifier
-	switch r.step {
-	case stepSkipTunnel:
-		encoded.IifName, encoded.Mark, encoded.Goto = "lo", TunnelMark, first+stepEnd
-	case stepSelectForwarded:
-		encoded.Invert, encoded.IifName, encoded.Goto = true, "lo", first+stepSiteTenant
-	case stepSkipPoP, stepSkipUplinkNetwork:
-		encoded.Goto = first + stepEnd
-	case stepSelectSiteSource:
-		encoded.Goto = first + stepSiteTenant
-	case stepSelectUplinkSource:
-		encoded.Goto = first + stepHost
-	case stepSelectICMPError, stepSelectICMPTimeExceeded:
+	encoded, first := netlink.NewRule(), k.firstIdentifier
+	encoded.Family, encoded.Priority, encoded.Protocol = r.family, first+r.step, ownProtocol
+	encoded.Src, encoded.Dst = convertPrefix(r.source), convertPrefix(r.destination)
+	switch {
+	case r.table == mainTable:
+		encoded.Table, encoded.SuppressPrefixlen = unix.RT_TABLE_MAIN, r.minBits-1
+		return encoded
+	case r.table != noTable:
+		encoded.Table = first + r.table
+		return encoded
+	case r.target != 0:
+		encoded.Goto = first + r.target
+	case r.step == stepHost || r.step == stepEnd:
+		encoded.Type = unix.FR_ACT_NOP
+	default:
+		encoded.Type = unix.FR_ACT_UNREACHABLE
+	}
+	switch {
+	case r.step == stepSkipTunnel:
+		encoded.IifName, encoded.Mark = "lo", TunnelMark
+	case r.step == stepSelectForwarded:
+		encoded.Invert, encoded.IifName = true, "lo"
+	case r.step == stepSelectICMPError || r.step == stepSelectICMPTimeExceeded:
 		encoded.IPProto, encoded.Dport = selectICMPTypes(r)
 		// Without the interface, a port selector makes the kernel parse every forwarded packet.
-		encoded.IifName, encoded.Goto = "lo", first+stepSiteTenant
-	case stepHostTenant, stepSiteTenant:
-		encoded.Table = first + tenantTable
-	case stepSkipHub:
-		encoded.Goto = first + stepLAN
-	case stepSiteHub:
-		encoded.Table = first + hubTable
-	case stepLAN:
-		encoded.Table, encoded.SuppressPrefixlen = unix.RT_TABLE_MAIN, maxDefaultRouteBits
-	case stepGuard:
-		encoded.Table = first + guardTable
-	case stepRefuseDecrypted:
-		encoded.IifName, encoded.Type = k.deviceName, unix.FR_ACT_UNREACHABLE
-	case stepHost, stepEnd: // targets of other steps
-		encoded.Type = unix.FR_ACT_NOP
+		encoded.IifName = "lo"
+	case r.target == stepGuard:
+		// The kernel takes rules that differ only in their target for duplicates, and version 0.2.0 has another.
+		encoded.IifName = "lo"
+	case r.step == stepGuard && !r.destination.IsValid():
+		encoded.IifName = k.deviceName
 	}
 	return encoded
+}
+
+// decodeRule returns false for a rule that is not the edge's.
+func (k *kernel) decodeRule(family int, listed *netlink.Rule) (rule, bool) {
+	decoded := rule{
+		family: family, step: listed.Priority - k.firstIdentifier, source: convertIPNet(listed.Src), destination: convertIPNet(listed.Dst),
+		table: listed.Table - k.firstIdentifier, target: max(listed.Goto-k.firstIdentifier, 0), minBits: listed.SuppressPrefixlen + 1,
+	}
+	switch listed.Table {
+	case unix.RT_TABLE_UNSPEC:
+		decoded.table = noTable
+	case unix.RT_TABLE_MAIN:
+		decoded.table = mainTable
+	}
+	return decoded, decoded.step >= 0 && decoded.step <= stepEnd && listed.Protocol == ownProtocol
 }
 
 // selectICMPTypes relies on the kernel's lookup key, which has the ICMP type and code at the offset of the destination port.

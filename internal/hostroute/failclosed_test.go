@@ -1,0 +1,188 @@
+package hostroute
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/nodeconfig"
+)
+
+const fromOverlay = " from 10.1.0.5 iif " + device
+
+func newLANRoute(prefix, gateway string) nodeconfig.LANRoute {
+	return nodeconfig.LANRoute{Prefix: netip.MustParsePrefix(prefix), Via: netip.MustParseAddr(gateway)}
+}
+
+// requireStablePass reconciles, and checks that the kernel lists exactly what was planned.
+func (h testHost) requireStablePass() {
+	h.t.Helper()
+	require.NoError(h.t, h.Reconcile())
+	_, installed, err := h.kernel.readInstalled()
+	require.NoError(h.t, err)
+	require.Equal(h.t, h.latest.Load().rules, installed.rules)
+	require.Equal(h.t, h.latest.Load().routes, installed.routes)
+}
+
+func (h testHost) waitUntil(condition string) {
+	h.t.Helper()
+	h.requireScript("timeout 60 bash -c 'until " + condition + "; do sleep 0.02; done'")
+}
+
+func TestLANRouteNeverLeavesLAN(t *testing.T) {
+	for _, script := range []string{"ip route replace default dev wan", "ip route add 10.0.0.0/8 dev wan", "true"} {
+		config := newConfig("10.1.0.0/16")
+		config.Addresses, config.LANRoutes = parsePrefixes("10.2.255.1/16"), []nodeconfig.LANRoute{newLANRoute("10.2.8.0/24", "10.2.0.2")}
+		h := newTestHost(t, config, startNetwork, addDevice, script, "ip link set lan down")
+		require.ErrorContains(t, h.Reconcile(), "the gateway is on no LAN interface")
+		h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: unreachable})
+		h.requireScript("ip link set lan up")
+		h.requireStablePass()
+		h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: "lan"})
+	}
+}
+
+func TestLANRouteOfEdgeWithOneInterface(t *testing.T) {
+	config := newConfig("10.1.0.0/16")
+	config.LANRoutes = []nodeconfig.LANRoute{newLANRoute("10.2.8.0/24", "192.168.1.3")}
+	h := newTestHost(t, config, startNetwork, addDevice)
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: "wan"})
+}
+
+func TestLANRoutesInstallAfterGuardAndCoverLongerPrefixes(t *testing.T) {
+	config := newConfig("10.1.0.0/16 10.2.9.0/24")
+	config.KnownPrefixes = parsePrefixes("10.2.8.0/24")
+	h := newTestHost(t, config, startNetwork, addDevice)
+	h.requireStablePass()
+	config.LANRoutes = []nodeconfig.LANRoute{
+		newLANRoute("10.2.8.0/23", "10.2.0.2"), newLANRoute("10.2.8.0/23", "172.16.5.2"),
+		newLANRoute("fd00:2:0:8::/64", "fd00:2::2"), newLANRoute("fd00:2:0:9::/64", "fe80::2%guest"),
+	}
+	h.requireScript("ip address add fe80::1/64 dev guest nodad")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: "lan", "10.2.9.1": device, "fd00:2:0:8::1": "lan", "fd00:2:0:9::1": "guest"})
+}
+
+func TestWiderRouteOfUplinkTakesNoPacketOfTenant(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), addDevice)
+	h.requireStablePass()
+	h.requireScript(startNetwork + "\nip route add 10.0.0.0/8 via 192.168.1.1; ip route add fc00::/7 via 2001:db8::1")
+	closed := map[string]string{
+		"10.2.8.1" + fromLAN: unreachable, "10.2.8.1": unreachable, "fd00:2:0:8::1" + fromLAN6: unreachable, "10.8.0.1" + fromOverlay: unreachable, "10.2.0.9": "lan",
+	}
+	h.assertLookups(closed)
+	h.requireScript("ip route delete default; ip -6 route delete default")
+	h.requireStablePass()
+	h.assertLookups(closed)
+}
+
+func TestIPv6StaysClosedAfterLoopbackFlap(t *testing.T) {
+	for hubPrefix, ownPrefix := range map[string]string{"::/0": "", "2000::/3": "3000::/5"} {
+		config := newConfig("fd00:1::/48 " + hubPrefix)
+		config.SitePrefixes = append(config.SitePrefixes, parsePrefixes(ownPrefix)...)
+		h := newTestHost(t, config, startNetwork)
+		h.requireStablePass()
+		h.requireScript("ip link set lo down; ip link set lo up")
+		expected := map[string]string{
+			"fd00:1::5" + fromLAN6: unreachable, "fd00:1::5": unreachable, "fd00:2:0:99::1" + fromLAN6: unreachable, "2001:db8:9::1" + fromLAN6: unreachable,
+			"2001:db8:9::1": "wan", "fd00:2::9 from fd00:2::1": "lan",
+		}
+		if ownPrefix != "" {
+			expected["3000::1"+fromLAN6] = "wan"
+		}
+		h.assertLookups(expected)
+	}
+}
+
+func TestSiteTrafficToAddressOfPoPTakesOverlay(t *testing.T) {
+	h := newTestHost(t, newConfig("192.0.2.0/24"), startNetwork, addDevice, "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter; ip address add 10.2.7.1/24 dev wan")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{
+		"192.0.2.11 from 10.2.0.1": device, "192.0.2.11": "wan", "192.168.1.2 from 192.0.2.11 iif wan": "lo", "10.2.7.1 from 192.0.2.11 iif wan": "lo",
+	})
+}
+
+func TestOnlyFormerLANRecoversFromDefaultRoute(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, addDevice, "ip route add 10.2.8.0/24 via 172.16.5.2; ip route add 10.2.9.0/24 via 192.168.1.1")
+	for _, script := range []string{"ip route add default via 172.16.5.2 metric 200", "ip route delete default via 172.16.5.2"} {
+		h.requireScript(script)
+		h.requireStablePass()
+	}
+	h.requireScript("ip route delete default; ip -6 route delete default")
+	require.ErrorContains(t, h.Reconcile(), "the route to 10.2.9.0/24 is refused, because wan has been an uplink")
+	h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: "guest", "10.2.9.1" + fromOverlay: unreachable})
+}
+
+func TestDeletedNexthopAndRenamedDeviceAreNoticed(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), addDevice, "echo 1 | tee /proc/sys/net/ipv6/conf/{all,default}/disable_ipv6",
+		"ip link add lan up type veth peer name lan-peer; ip link set lan-peer up; ip address add 10.2.0.1/24 dev lan")
+	h.waitUntil("ip nexthop add id 1 via 10.2.0.2 dev lan")
+	h.requireScript("ip route add 10.1.0.0/16 nhid 1")
+	h.startReconciler()
+	h.waitUntil(`ip route show table 7400 | grep "throw 10.1.0.0"`)
+	time.Sleep(2 * time.Second) // Earlier events must not cause the pass.
+	for _, script := range []string{"ip nexthop delete id 1", "ip link set " + device + " down name other"} {
+		h.waitUntil(script)
+		h.waitUntil("ip route get 10.1.0.1 | grep " + device)
+	}
+}
+
+func TestBackupPrefixLendsNoAddress(t *testing.T) {
+	config := newConfig("10.1.0.0/16")
+	config.SitePrefixes = parsePrefixes("172.16.5.0/24 10.2.0.0/16")
+	h := newTestHost(t, config, startNetwork, addDevice)
+	h.requireStablePass()
+	config.BackupPrefixes = parsePrefixes("10.2.0.0/16")
+	h.requireStablePass()
+	assert.Contains(t, h.requireScript("ip route get 10.1.0.5"), "src 172.16.5.1 ")
+}
+
+func TestInternetRoutesCostNoStateAndNoPass(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16 0.0.0.0/0"), startNetwork, addDevice)
+	h.requireStablePass()
+	expected := h.listState()
+	for prefix, isRelevant := range map[string]bool{"20.0.0.0/24": false, "10.2.5.0/24": true, "172.16.5.128/25": true} {
+		h.requireScript(fmt.Sprintf("ip route add %[1]s via 192.168.1.1 proto bgp; ip route delete %[1]s", prefix))
+		for eventCount := 0; eventCount < 2; {
+			events, _, err := h.events.Receive()
+			require.NoError(t, err)
+			if event := events[0]; slices.Contains([]uint16{unix.RTM_NEWROUTE, unix.RTM_DELROUTE}, event.Header.Type) && nl.DeserializeRtMsg(event.Data).Protocol == unix.RTPROT_BGP {
+				assert.Equal(t, isRelevant, h.filter.Load().isRelevant(event), prefix)
+				eventCount++
+			}
+		}
+	}
+	h.requireScript("ip route add 20.0.0.0/24 via 192.168.1.1")
+	h.requireStablePass()
+	h.requireScript("ip route flush table 7400")
+	require.NoError(t, h.installPlan(), "a repair needs no dump of the host's routes")
+	assert.Equal(t, expected, h.listState())
+}
+
+func TestManyLANRoutesShareRules(t *testing.T) {
+	h := newTestHost(t, newConfig("10.16.0.0/12"), startNetwork, addDevice,
+		"printf 'route add %s/24 via 10.2.0.2\n' 10.{16..19}.{0..255}.0 | ip -batch -")
+	h.requireStablePass()
+	assert.Less(t, len(h.latest.Load().rules), 3*maxLANRuleCount)
+	h.assertLookups(map[string]string{"10.19.7.1": "lan", "10.20.0.1": device, "fd00:2::9": "lan"})
+}
+
+func TestNarrowRouteOfUplinkWhileEdgeIsStopped(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork)
+	h.requireStablePass()
+	output := h.requireScript("ip route add 10.2.8.0/24 via 192.168.1.1; ip route get 10.2.8.1" + fromLAN + " || true")
+	knownbug.ExpectFailure(t, "journal/bug-edge-stopped-narrow-uplink-route.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.NotContains(t, output, "dev wan")
+	})
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.2.8.1" + fromLAN: unreachable})
+}
