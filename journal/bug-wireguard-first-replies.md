@@ -9,3 +9,9 @@
 - **Rejected:** listing the router at its handshake is earlier still, but a replayed initiation would then attract the site's traffic.
 - **Cost:** two datagrams on the LAN per sibling and connection.
 - **Tests:** `TestSiblingLearnsOfRouterWhenItConnects`, `TestRouterListOutlastsConfigurationUpdate`, `TestConnectionIsReportedOnceBeforeFirstPacket`.
+
+## The ping that was lost after the drain
+
+With 12 copies of the test on 3 cores, 6 of 144 runs missed one reply, at any of its steps, and always the last of 20. In the three whose
+counters were read, the sender's edge had written every reply to its device. After its last request, `ping` waits for only twice the longest
+round trip, or one interval: 10 ms here. The test now requires the kernel's count of echo replies to grow by exactly 20.

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,7 +21,14 @@ func TestWireGuardSiteBehindMembers(t *testing.T) {
 	requireLosslessPings := func() {
 		t.Helper()
 		for _, sender := range senders {
-			require.Contains(t, sender.requireScript("ping -nq -c 20 -i 0.01 -M do -s 1392 10.1.0.1"), " 20 received, 0% packet loss")
+			// After its last request, ping waits for only two round trips. So the kernel counts the replies.
+			expectedCount := sender.countEchoReplies() + 20
+			output := sender.requireScript("ping -n -c 20 -i 0.01 -M do -s 1392 10.1.0.1")
+			require.Regexp(t, `20 packets transmitted, \d+ received, [\d.]+% packet loss`, output, "errors or duplicates")
+			for deadline := time.Now().Add(recoveryBound); sender.countEchoReplies() < expectedCount && time.Now().Before(deadline); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Equal(t, expectedCount, sender.countEchoReplies(), output)
 		}
 	}
 	requireLosslessPings()
@@ -33,4 +42,11 @@ func TestWireGuardSiteBehindMembers(t *testing.T) {
 	c.requireCLI("pop drain west/1")
 	c.stopNode("west-1")
 	requireLosslessPings()
+}
+
+func (h host) countEchoReplies() int {
+	h.t.Helper()
+	count, err := strconv.Atoi(h.requireScript("nstat -asz IcmpInEchoReps | awk 'NR == 2 {print $2}'"))
+	require.NoError(h.t, err)
+	return count
 }
