@@ -27,7 +27,7 @@ func saveAssignment(directory string, assignment *vasterlinev1.Assignment) error
 	return statefile.WriteJSON(directory, assignmentFile, assignment)
 }
 
-// loadLatestAssignment returns the assignment from the join if the data directory has no usable one.
+// loadLatestAssignment returns the copy in the credentials directory if the data directory has no usable one.
 func loadLatestAssignment(config nodeconfig.Common) (*vasterlinev1.Assignment, error) {
 	assignment := &vasterlinev1.Assignment{}
 	if statefile.ReadJSON(config.DataDirectory, assignmentFile, assignment) == nil && len(assignment.Pops) > 0 {
@@ -44,6 +44,8 @@ type assignmentInstaller struct {
 	logger        *slog.Logger
 	latest        atomic.Pointer[vasterlinev1.Assignment]
 	changed       chan struct{}
+	// unconfirmed is the assignment from the disk.
+	unconfirmed *vasterlinev1.Assignment
 }
 
 func newAssignmentInstaller(config *nodeconfig.Edge, known *knownPrefixes, submitRouting func(*hostroute.Config), logger *slog.Logger) *assignmentInstaller {
@@ -69,8 +71,15 @@ func (i *assignmentInstaller) installAssignments(ctx context.Context) {
 		}
 		assignment := i.latest.Load()
 		routing, err := buildRouting(i.config, assignment, i.known)
+		routing.IsUnconfirmed = assignment == i.unconfirmed
 		i.submitRouting(routing)
-		if err := errors.Join(err, i.known.savePrefixes(), saveAssignment(i.config.DataDirectory, assignment)); err != nil {
+		if err = errors.Join(err, i.known.savePrefixes()); len(i.known.unstored) != len(routing.UnstoredPrefixes) {
+			updated := *routing
+			updated.UnstoredPrefixes = i.known.unstored
+			i.submitRouting(&updated)
+		}
+		// Without its PoPs and its hub, an edge could neither recover an emptied data directory nor fail closed.
+		if err := errors.Join(err, saveAssignment(i.config.CredentialsDirectory, assignment), saveAssignment(i.config.DataDirectory, assignment)); err != nil {
 			i.logger.Error("cannot install or store the assignment; retrying", "revision", assignment.Revision, "error", err)
 			retry = time.After(installRetryInterval)
 		}
@@ -85,11 +94,17 @@ func buildRouting(config *nodeconfig.Edge, assignment *vasterlinev1.Assignment, 
 	routing := &hostroute.Config{
 		DeviceName: config.TUN.Name, Addresses: config.TUN.Addresses, LANRoutes: config.LANRoutes,
 		SitePrefixes: sitePrefixes, RemotePrefixes: remotePrefixes, KnownPrefixes: slices.Collect(maps.Keys(known.prefixes)),
+		UnstoredPrefixes: known.unstored,
 	}
 	if config.TUN.NetworkNamespace == "" { // Otherwise the uplinks are in another namespace.
 		routing.PoPAddresses = listPoPAddresses(assignment)
 		for _, uplink := range config.Uplinks {
 			routing.UplinkNames = append(routing.UplinkNames, uplink.Interface)
+		}
+		for _, uplink := range listUplinks(config) {
+			if source := uplink.Address.Addr(); source.IsValid() {
+				routing.TunnelSources = append(routing.TunnelSources, source)
+			}
 		}
 	}
 	return routing, errors.Join(siteErr, remoteErr)

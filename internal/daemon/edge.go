@@ -43,7 +43,7 @@ func JoinEdge(ctx context.Context, tokenText, configPath string, config *nodecon
 	if err := feature.CheckKnown(response.Assignment); err != nil {
 		return fmt.Errorf("the site needs a newer edge; upgrade, and join with a token from `token join --replace`: %w", err)
 	}
-	if err := saveAssignment(config.CredentialsDirectory, response.Assignment); err != nil {
+	if err := errors.Join(saveAssignment(config.CredentialsDirectory, response.Assignment), saveDeviceName(config)); err != nil {
 		return err
 	}
 	return nodeconfig.Write(configPath, config)
@@ -110,9 +110,11 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		if err != nil {
 			return err
 		}
-		known, knownErr := loadKnownPrefixes(config.CredentialsDirectory)
-		routing, routingErr := buildRouting(config, assignment, known)
-		if err := errors.Join(knownErr, routingErr); err != nil {
+		reconciler, known, err := openRouting(config, assignment)
+		if reconciler != nil {
+			defer reconciler.Close()
+		}
+		if err != nil {
 			return err
 		}
 		device, err := tun.Open(tun.Options{
@@ -122,12 +124,14 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 			return err
 		}
 		defer device.Close()
-		reconciler, err := hostroute.Open(config.TUN.NetworkNamespace, routing)
-		if err != nil {
-			return err
+		if err := erasePreviousRouting(config, GuardEdge); err != nil {
+			return fmt.Errorf("replace the routes of the previous tun.name: %w", err)
 		}
-		defer reconciler.Close()
+		if err := saveDeviceName(config); err != nil {
+			p.logger.Error("cannot store tun.name", "error", err)
+		}
 		installer := newAssignmentInstaller(config, known, reconciler.SubmitConfig, p.logger)
+		installer.unconfirmed = assignment
 		installer.submitAssignment(assignment)
 		forwarder, err := edge.New(edge.Options{
 			PrivateKey: noiseKey, Assignment: assignment, OnAssignment: installer.submitAssignment, FetchRoutes: true,

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/pki"
@@ -16,15 +17,34 @@ import (
 // file is damaged, it still installs what the others hold.
 func GuardEdge(config *nodeconfig.Edge) error {
 	assignment, assignmentErr := loadLatestAssignment(config.Common)
-	known, knownErr := loadKnownPrefixes(config.CredentialsDirectory)
-	routing, routingErr := buildRouting(config, assignment, known)
-	routing.LANRoutes = nil // Their gateways are unreachable before the network starts.
-	reconciler, err := hostroute.Open(config.TUN.NetworkNamespace, routing)
-	if err != nil {
+	reconciler, _, err := openRouting(config, assignment)
+	if reconciler == nil {
 		return err
 	}
 	defer reconciler.Close()
-	return errors.Join(assignmentErr, knownErr, routingErr, reconciler.Reconcile())
+	if reconcileErr := reconciler.Reconcile(); !errors.Is(reconcileErr, hostroute.ErrNoGateway) { // The network may not have started.
+		err = errors.Join(err, reconcileErr)
+	}
+	return errors.Join(assignmentErr, err)
+}
+
+// openRouting returns a Reconciler for the stored assignment, and the prefixes that the disk or the kernel holds.
+// With a damaged file it returns both and an error.
+func openRouting(config *nodeconfig.Edge, stored *vasterlinev1.Assignment) (*hostroute.Reconciler, *knownPrefixes, error) {
+	reconciler, err := hostroute.Open(config.TUN.NetworkNamespace, &hostroute.Config{DeviceName: config.TUN.Name})
+	if err != nil {
+		return nil, nil, err
+	}
+	known, knownErr := loadKnownPrefixes(config.CredentialsDirectory)
+	if known.unstored, err = reconciler.ListUnstoredPrefixes(); err != nil {
+		reconciler.Close()
+		return nil, nil, err
+	}
+	known.addPrefixes(known.unstored...)
+	routing, routingErr := buildRouting(config, stored, known)
+	routing.IsUnconfirmed = true
+	reconciler.SubmitConfig(routing)
+	return reconciler, known, errors.Join(knownErr, routingErr)
 }
 
 // EraseEdge removes the routes, rules and files of an edge that does not run. It keeps files that the edge did not write.
@@ -35,11 +55,11 @@ func EraseEdge(output io.Writer, configPath string, config *nodeconfig.Edge) err
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("stop the edge first: %w", err)
 	}
-	if err := eraseRouting(config.TUN); err != nil {
+	if err := errors.Join(erasePreviousRouting(config, func(*nodeconfig.Edge) error { return nil }), eraseRouting(config.TUN)); err != nil {
 		return err
 	}
 	for _, directory := range []string{config.DataDirectory, config.CredentialsDirectory} {
-		for _, name := range []string{assignmentFile, knownPrefixesFile, statusSocketFile, pki.NoiseKeyFile} {
+		for _, name := range []string{assignmentFile, knownPrefixesFile, deviceNameFile, statusSocketFile, pki.NoiseKeyFile} {
 			if err := removeIfPresent(filepath.Join(directory, name)); err != nil {
 				return err
 			}

@@ -20,9 +20,11 @@ const knownPrefixesFile = "known-prefixes"
 
 // knownPrefixes holds every prefix that an edge's tenant has had, other than default routes.
 type knownPrefixes struct {
-	directory   string
-	prefixes    map[netip.Prefix]bool
-	storedCount int
+	directory string
+	// prefixes maps each to whether the file has it.
+	prefixes map[netip.Prefix]bool
+	// unstored are those that the last savePrefixes has failed to write.
+	unstored []netip.Prefix
 }
 
 // loadKnownPrefixes returns the valid lines also with an error.
@@ -40,20 +42,26 @@ func loadKnownPrefixes(directory string) (*knownPrefixes, error) {
 			err = fmt.Errorf("%s:%d: expected a prefix such as 10.1.0.0/16, found %.60q", path, index+1, line)
 		}
 	}
-	known.storedCount = len(known.prefixes)
+	known.markStored()
 	return known, err
 }
 
 func (k *knownPrefixes) addPrefixes(prefixes ...netip.Prefix) {
 	for _, prefix := range prefixes {
-		if !hostroute.IsDefaultRoute(prefix) {
-			k.prefixes[prefix] = true
+		if !hostroute.IsDefaultRoute(prefix) && !k.prefixes[prefix] {
+			k.prefixes[prefix] = false
 		}
 	}
 }
 
 func (k *knownPrefixes) savePrefixes() error {
-	if len(k.prefixes) == k.storedCount {
+	k.unstored = nil
+	for prefix, isStored := range k.prefixes {
+		if !isStored {
+			k.unstored = append(k.unstored, prefix)
+		}
+	}
+	if k.unstored == nil {
 		return nil
 	}
 	var content []byte
@@ -63,6 +71,13 @@ func (k *knownPrefixes) savePrefixes() error {
 	if err := statefile.Write(k.directory, knownPrefixesFile, content); err != nil {
 		return err
 	}
-	k.storedCount = len(k.prefixes)
+	k.markStored()
 	return nil
+}
+
+func (k *knownPrefixes) markStored() {
+	k.unstored = nil
+	for prefix := range k.prefixes {
+		k.prefixes[prefix] = true
+	}
 }
