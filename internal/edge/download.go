@@ -22,6 +22,8 @@ const (
 	chunkRetryInterval      = 500 * time.Millisecond
 	// downloadTimeout restarts a download whose document the PoP no longer has.
 	downloadTimeout = 2 * time.Second
+	// recheckInterval applies to a PoP whose assignment is older than the edge's, and differs.
+	recheckInterval = time.Second
 )
 
 // download fetches the assignment from one PoP whenever that PoP announces a new digest.
@@ -32,6 +34,7 @@ type download struct {
 	// base is what the PoP's delta applies to. It is nil if the last one gave the wrong routes.
 	base           *vasterlinev1.Assignment
 	needsAllRoutes bool
+	recheckAt      time.Duration
 }
 
 // requestChunks asks each PoP with a new digest for its next chunks, and returns when to ask again.
@@ -41,6 +44,10 @@ func (r *receiver) requestChunks() time.Duration {
 		state := &source.download
 		if state.announcedDigest == state.fetchedDigest || source.getPeer().Selection().State() == health.Down {
 			state.chunks = nil
+			continue
+		}
+		if r.Now() < state.recheckAt {
+			next = min(next, state.recheckAt)
 			continue
 		}
 		if state.chunks == nil || r.Now()-state.chunks.GetProgressTime() > downloadTimeout {
@@ -72,16 +79,34 @@ func (r *receiver) handleChunk(source *popLink, chunk wire.AssignmentChunk, data
 	if proto.Unmarshal(encoded, update) != nil || update.Assignment == nil {
 		return drop.Malformed
 	}
-	// The PoP may hold an older configuration than the edge's other PoP.
-	if !wire.NewConfigVersion(r.assignment).IsAfter(wire.NewConfigVersion(update.Assignment)) && r.checkUpdate(update) {
+	digest := wire.AccessStatus{SiteDigest: update.SiteDigest, RoutesDigest: update.RoutesDigest}.SelectDigest(r.node.options.FetchRoutes)
+	// The PoP may hold an older configuration than the edge's other PoP. If the change that it lacks is undone,
+	// its digest stays the same.
+	isOlder, isDifferent := wire.NewConfigVersion(r.assignment).IsAfter(wire.NewConfigVersion(update.Assignment)), !r.hasSameContent(update)
+	if isOlder && isDifferent {
+		*state = download{announcedDigest: digest, recheckAt: r.Now() + recheckInterval}
+		return drop.None
+	}
+	if !isOlder && r.checkUpdate(update) {
 		if state.needsAllRoutes = update.IsDelta && !applyRouteDelta(state.base, update); state.needsAllRoutes {
 			return drop.None
 		}
+		for _, other := range r.pops {
+			if isDifferent { // What was fetched from the others is no longer in effect.
+				other.download.fetchedDigest = 0
+			}
+		}
+		r.routesDigest = update.RoutesDigest
 		r.acceptAssignment(update.Assignment)
 	}
-	digest := wire.AccessStatus{SiteDigest: update.SiteDigest, RoutesDigest: update.RoutesDigest}.SelectDigest(r.node.options.FetchRoutes)
 	*state = download{announcedDigest: digest, fetchedDigest: digest}
 	return drop.None
+}
+
+// hasSameContent reports whether update differs from the edge's assignment at most in its version.
+func (r *receiver) hasSameContent(update *controlv1.AssignmentUpdate) bool {
+	return (!r.node.options.FetchRoutes || update.RoutesDigest == r.routesDigest) && slices.Equal(update.Assignment.Prefixes, r.assignment.GetPrefixes()) &&
+		slices.EqualFunc(update.Assignment.Pops, r.assignment.GetPops(), func(a, b *vasterlinev1.PopEndpoint) bool { return proto.Equal(a, b) })
 }
 
 // checkUpdate reports whether the edge knows every field of update. Applying the rest could change its
@@ -129,9 +154,10 @@ func applyRouteDelta(base *vasterlinev1.Assignment, update *controlv1.Assignment
 }
 
 func (r *receiver) acceptAssignment(assignment *vasterlinev1.Assignment) {
-	if proto.Equal(assignment, r.assignment) {
+	if r.isConfirmed && proto.Equal(assignment, r.assignment) {
 		return
 	}
+	r.isConfirmed = true
 	r.applyAssignment(assignment)
 	select {
 	case <-r.node.assignments:

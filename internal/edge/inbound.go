@@ -27,6 +27,9 @@ type receiver struct {
 	expeditedAt time.Duration
 
 	assignment *vasterlinev1.Assignment
+	// routesDigest is that of assignment, once a PoP has confirmed it.
+	routesDigest uint64
+	isConfirmed  bool
 	// Until moveEndsAt every PoP is probed like the primary. If a move is undone at once, only the PoP
 	// that announced it shows a new digest.
 	moveEndsAt time.Duration
