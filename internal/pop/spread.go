@@ -114,6 +114,8 @@ type spreadNetwork struct{ *Node }
 
 func (n spreadNetwork) Now() time.Duration { return n.mesh.Now() }
 
+func (n spreadNetwork) GetWallClockOffset() time.Duration { return n.mesh.GetWallClockOffset() }
+
 func (n spreadNetwork) CountPeers() int { return len(slices.Collect(n.snapshot.Load().allLinks)) }
 
 func (n spreadNetwork) GetRoundTrip(peer *mesh.Peer) time.Duration {

@@ -27,7 +27,7 @@ const (
 	// highWaterMarkFile is in the credentials directory, so that it exposes a rolled-back data directory.
 	highWaterMarkFile = "witness"
 
-	// syncInterval bounds the rate of fsync calls, and what a power loss can discard.
+	// syncInterval bounds the rate of the writes other than the configuration.
 	syncInterval = 2 * time.Second
 )
 
@@ -37,6 +37,7 @@ type storage struct {
 	wake       chan struct{}
 	errorCount atomic.Uint64
 	errorLog   rate.Sometimes
+	syncFile   func(path string) error
 	// enrollment is used only by Agent.Run.
 	enrollment *controlv1.Enrollment
 
@@ -52,7 +53,7 @@ type storage struct {
 func newStorage(options Options) *storage {
 	return &storage{
 		options: options, wake: make(chan struct{}, 1), errorLog: rate.Sometimes{Interval: time.Minute},
-		enrollment: options.Enrollment, deferred: map[string]func() error{},
+		enrollment: options.Enrollment, deferred: map[string]func() error{}, syncFile: statefile.Sync,
 	}
 }
 
@@ -188,7 +189,8 @@ func (s *storage) writeConfig() (err error) {
 	} else {
 		err = writeInPlace(s.getConfigPath(), os.O_APPEND, data)
 	}
-	err = errors.Join(err, s.writePeers(), writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, statefile.EncodeRecord(highWaterMark)))
+	err = errors.Join(err, s.writePeers(), writeInPlace(s.getHighWaterMarkPath(), os.O_CREATE, statefile.EncodeRecord(highWaterMark)),
+		s.syncFile(s.getConfigPath()), s.syncFile(s.getHighWaterMarkPath()))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -196,9 +198,6 @@ func (s *storage) writeConfig() (err error) {
 		s.log.requireSnapshot()
 	} else if s.highWaterMark == highWaterMark {
 		s.highWaterMark = nil
-	}
-	s.deferred["fsync"] = func() error {
-		return errors.Join(statefile.Sync(s.getConfigPath()), statefile.Sync(s.getHighWaterMarkPath()))
 	}
 	return err
 }

@@ -20,12 +20,17 @@ const (
 
 	openPollInterval   = 100 * time.Millisecond
 	closedPollInterval = 20 * time.Millisecond
+	// clockCheckInterval saves reading the wall clock for every packet.
+	clockCheckInterval = time.Millisecond
 )
 
 // gate admits site packets under a lease that only a running PoP renews. After a pause it is
 // therefore closed before any code has noticed the pause.
 type gate struct {
 	openUntil atomic.Int64
+	// wasSuspended overrides the lease until PollGate has ended it.
+	wasSuspended                      atomic.Bool
+	nextClockCheckAt, wallClockOffset atomic.Int64
 	// staleTenants is nil unless a download is overdue.
 	staleTenants atomic.Pointer[tenantFilter]
 
@@ -36,13 +41,31 @@ type gate struct {
 }
 
 // IsOpen reports whether the PoP may handle site packets that it had received by now.
-func (e *Exchange[Peer]) IsOpen(now time.Duration) bool { return int64(now) < e.gate.openUntil.Load() }
+func (e *Exchange[Peer]) IsOpen(now time.Duration) bool {
+	return !e.detectSuspension(now) && int64(now) < e.gate.openUntil.Load()
+}
+
+func (e *Exchange[Peer]) detectSuspension(now time.Duration) bool {
+	g := &e.gate
+	if int64(now) >= g.nextClockCheckAt.Load() {
+		offset := e.network.GetWallClockOffset()
+		if offset-time.Duration(g.wallClockOffset.Load()) > maxDelay {
+			g.wasSuspended.Store(true)
+		}
+		g.wallClockOffset.Store(int64(offset))
+		g.nextClockCheckAt.Store(int64(now + clockCheckInterval))
+	}
+	return g.wasSuspended.Load()
+}
 
 // PollGate opens or closes the gate, and returns when it must be called again. One forwarding
 // goroutine calls it, so that the gate sees that goroutine's stalls.
 func (e *Exchange[Peer]) PollGate(now time.Duration) time.Duration {
 	g := &e.gate
-	if now < g.nextPollAt {
+	if e.detectSuspension(now) {
+		g.polledAt = 0
+		defer g.wasSuspended.Store(false)
+	} else if now < g.nextPollAt {
 		return g.nextPollAt
 	}
 	const leaseDuration = openPollInterval + maxDelay

@@ -33,6 +33,7 @@ type testPoP struct {
 	hasLeader, isPaused, refusesConfig atomic.Bool
 	// The PoP sends no chunk beyond chunkLimit, unless that is 0.
 	sentChunkCount, chunkLimit atomic.Int64
+	wallClockOffset            atomic.Int64
 }
 
 type testMesh struct {
@@ -212,6 +213,21 @@ func TestOnlyLongStallClosesGateAndLeaderOpensItEarly(t *testing.T) {
 		tested.pause(maxDelay + openPollInterval)
 		assert.False(t, tested.IsOpen(tested.Now()))
 		assert.Less(t, tested.measureClosedTime(3*time.Second), 100*time.Millisecond)
+	})
+}
+
+func (p *testPoP) GetWallClockOffset() time.Duration { return time.Duration(p.wallClockOffset.Load()) }
+
+func TestSuspensionThatStopsTheMonotonicClockClosesGate(t *testing.T) {
+	runMesh(t, func(t *testing.T, _, _, tested *testPoP) {
+		tested.wallClockOffset.Add(int64(-time.Hour))
+		assert.Zero(t, tested.measureClosedTime(3*time.Second))
+
+		tested.hasLeader.Store(true)
+		tested.wallClockOffset.Add(int64(2 * maxDelay))
+		time.Sleep(clockCheckInterval)
+		assert.False(t, tested.IsOpen(tested.Now()))
+		assert.Less(t, tested.measureClosedTime(3*time.Second), catchUpTimeout/2)
 	})
 }
 

@@ -1,0 +1,20 @@
+# A PoP forwarded on an old configuration after a power loss or a suspension
+
+**Found by** a model review of the documented limits, and reproduced in package tests. It is partly fixed.
+
+**Symptom.** A power loss up to 2 s after an update returned an isolated PoP to the previous configuration. A PoP whose host resumed from a suspension handled site
+packets before it had caught up.
+
+**Cause.** Syncs were limited to one every 2 s. The lease for site packets ran on the monotonic clock, which a suspension stops.
+
+**Fix.** Each update is synced as soon as it is written. A forward step of the wall clock of over 1 s ends the lease. `CLOCK_BOOTTIME` was rejected: it does not cover
+a paused virtual machine whose wall clock is corrected afterwards.
+
+**Still open.** A power loss during the sync, or after the disk has hung, loses the update. Syncing before applying would let a slow disk delay every revocation. Refusing the stored
+configuration after each unclean stop would end restarts without a controller. Both break a promise in a more common case. A pause that stops both clocks
+cannot be seen on the host.
+
+**Cost.** Two syncs per update, in the background. A clock that is set forward costs one catch-up, of at most 1.75 s.
+
+**Tests.** `TestUpdateIsSyncedWithoutDelay`, `TestSuspensionThatStopsTheMonotonicClockClosesGate`, and for the open part
+`TestPowerLossDuringASyncRevivesNoOlderConfiguration`.
