@@ -48,7 +48,6 @@ func (p *inboundPort) usesShare(now time.Duration) bool {
 
 // divideLimit gives each loaded path a rate grant.
 func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.FeedbackKind {
-	const usedFraction = 0.8
 	kind := wire.FeedbackGrant
 	if now < p.backoffUntil {
 		kind = wire.FeedbackBackoff
@@ -57,20 +56,17 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.Fe
 	if kind == wire.FeedbackBackoff && p.ownLoad.getMean() < p.getOwnLimit(now) {
 		getLoad = (*loadMeter).getMean // On a slow link, the rate of one update is too noisy.
 	}
-	spareBps, loadedBps, limitedCount := p.getOwnLimit(now)-getLoad(&p.ownLoad), 1.0, 0
-	isLimited := func(state *inboundPath) bool { return state.load.getRate() > state.grantBps*usedFraction }
+	spareBps, loadedBps, totalWeight := p.getOwnLimit(now)-getLoad(&p.ownLoad), 1.0, 0.0
 	for _, received := range loaded {
-		if loadedBps += getLoad(&received.inbound.load); isLimited(&received.inbound) {
-			limitedCount++
-		}
+		loadedBps, totalWeight = loadedBps+getLoad(&received.inbound.load), totalWeight+received.inbound.getSpareWeight()
 	}
 	for _, received := range loaded {
 		state := &received.inbound
 		switch pathBps := getLoad(&state.load); {
 		case kind != wire.FeedbackGrant && spareBps < 0: // All bulk obeys, so the rate grants sum to the limit.
 			state.grantBps = max(pathBps+spareBps*pathBps/loadedBps, 0)
-		case kind != wire.FeedbackGrant && isLimited(state):
-			state.grantBps = pathBps + spareBps/float64(limitedCount)
+		case kind != wire.FeedbackGrant && state.getSpareWeight() > 0:
+			state.grantBps = pathBps + spareBps*state.getSpareWeight()/totalWeight
 		case spareBps < 0: // Any one path may carry all of the unplanned traffic.
 			state.grantBps = max(pathBps+spareBps, pathBps*2/3)
 		default: // A rate grant takes effect an update and a round trip late, so it grows by only half of the spare rate.
@@ -78,4 +74,17 @@ func (p *inboundPort) divideLimit(now time.Duration, loaded []testShare) wire.Fe
 		}
 	}
 	return kind
+}
+
+// getSpareWeight returns the path's claim on the spare rate of its port in a backoff. Near the limit, every path
+// is close to its rate grant, and only one that has also used half of the last increase is likely to need more.
+func (p *inboundPath) getSpareWeight() float64 {
+	const usedFraction, growingWeight = 0.8, 5
+	switch loadBps := p.load.getRate(); {
+	case loadBps <= p.grantBps*usedFraction:
+		return 0
+	case loadBps > (p.load.ratesBps[1]+p.grantBps)/2:
+		return growingWeight
+	}
+	return 1
 }

@@ -124,10 +124,14 @@ func (r *resource) recordBound(bound measurement) {
 	if bound.rateBps == 0 {
 		return
 	}
+	wasReduced := r.estimate.isReduced()
 	if r.leader == nil {
 		r.estimate.recordBound(bound)
 	}
 	r.suspicion.recordBound(bound, r.estimate.declaredBps)
+	if wasReduced && !r.estimate.isReduced() && !r.suspicion.isActive(bound.measuredAt) {
+		r.backoffUntil = 0 // The shares of the cut would delay the plan for the restored capacity by seconds.
+	}
 	r.storeBound(bound)
 	if r.getDemand(bound.measuredAt) >= bound.rateBps*route.TargetUtilization/fullBoundFactor {
 		return
