@@ -14,4 +14,4 @@ Making every drain wait for all others was not built: one that cannot finish wou
 
 **Cost.** A status request scans the sites once for each drained PoP or member.
 
-**Tests.** `TestSecondDrainWaitsWhileItsSiteUsesTheFirstDrainedPoP`, `TestBothMembersOfALastPoPAreNeverBothSafe` and `TestRoutesStayOnTheTransitPoPThatWasDrainedLast`.
+**Tests.** `TestSecondDrainOfASiteKeepsTheFirstSafe`, `TestBothMembersOfALastPoPAreNeverBothSafe` and `TestRoutesStayOnTheTransitPoPThatWasDrainedLast`.

@@ -34,6 +34,11 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 			}
 		}
 		assigned.members, assigned.config, assigned.isDrained, assigned.retireAt = group, listed.PeerConfig, endpoint.GetDrained(), link.Never
+		if !assigned.isDrained {
+			assigned.drainedAt = 0
+		} else if assigned.drainedAt == 0 {
+			assigned.drainedAt = r.Now()
+		}
 		r.pops = append(r.pops, assigned)
 		if joined.Add(listed.Index); listed.IsDrained {
 			drained.Add(listed.Index)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type popLink struct {
 	config      mesh.PeerConfig
 	isDrained   bool
 	isReady     atomic.Bool
+	// drainedAt is when the edge learned of the drain, or 0.
+	drainedAt time.Duration
 	// isSplit is the last wire.AccessStatus.IsSplit.
 	isSplit atomic.Bool
 	// statusAt is when the PoP last answered.
@@ -66,7 +69,7 @@ func (p *popLink) computeScore() int {
 		quality > health.Lossy,
 		p.retireAt == link.Never,
 		!p.isDrained,
-		!p.getPeer().Selection().IsPeerRecovering(),
+		p.isDrained || !p.getPeer().Selection().IsPeerRecovering(),
 	} {
 		score <<= 1
 		if !criterion {
@@ -74,6 +77,11 @@ func (p *popLink) computeScore() int {
 		}
 	}
 	return score
+}
+
+// outranks prefers the later of two drains, because the earlier one may have been reported as safe to stop.
+func (p *popLink) outranks(other *popLink) bool {
+	return cmp.Or(cmp.Compare(p.computeScore(), other.computeScore()), cmp.Compare(p.drainedAt, other.drainedAt)) > 0
 }
 
 // confirmSwitch returns the active PoP while its link is healthy and best has not just answered. A
@@ -94,7 +102,7 @@ func (r *receiver) confirmSwitch(best *popLink) *popLink {
 // findBestPoP returns the first of the best PoPs other than excluded, or nil.
 func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
 	for _, candidate := range r.pops {
-		if (excluded == nil || candidate.id != excluded.id) && r.isHome(candidate) && (best == nil || candidate.computeScore() > best.computeScore()) {
+		if (excluded == nil || candidate.id != excluded.id) && r.isHome(candidate) && (best == nil || candidate.outranks(best)) {
 			best = candidate
 		}
 	}

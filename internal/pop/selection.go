@@ -35,10 +35,10 @@ func (e egressChoice) isWorking() bool {
 }
 
 // selectEgress returns the destination site's first PoP that works and is not drained, or else the
-// best one.
+// best one. Of two drained PoPs it prefers the later, because the earlier may have been reported as safe to stop.
 func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	const maxScore = 2*int(health.NoFault) + 1
-	bestScore := -1
+	bestScore, bestDrainVersion := -1, uint64(0)
 	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
 		candidate, ok := w.evaluateEgress(packet, id)
 		if !ok {
@@ -49,8 +49,8 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 			// A drain must not wait for the other PoP's hold-down.
 			score = 2 * int(min(candidate.rank, health.HeldDown))
 		}
-		if score > bestScore {
-			best, bestScore = candidate, score
+		if drainVersion := w.config.getDrainVersion(id); score > bestScore || score == bestScore && drainVersion > bestDrainVersion {
+			best, bestScore, bestDrainVersion = candidate, score, drainVersion
 		}
 		if score == maxScore {
 			break
@@ -62,6 +62,13 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 func (s *snapshot) isPoPDrained(id wire.PoPID) bool {
 	entry := s.findPoP(id)
 	return entry == nil || entry.endpoint.GetDrained()
+}
+
+func (s *snapshot) getDrainVersion(id wire.PoPID) uint64 {
+	if entry := s.findPoP(id); entry != nil {
+		return entry.drainVersion
+	}
+	return 0
 }
 
 // findSiteMove returns a move that changes nothing unless site has just been assigned other PoPs.

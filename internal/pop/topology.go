@@ -26,7 +26,9 @@ type popEntry struct {
 	digest uint64
 	// undrainedAt is when the last drain ended. The PoP may have just restarted, unnoticed.
 	undrainedAt time.Duration
-	neighbor    *neighbor
+	// drainVersion is the topologyVersion in which the current drain began, or 0.
+	drainVersion uint64
+	neighbor     *neighbor
 }
 
 // apply reports whether update changed a provider or a PoP.
@@ -60,7 +62,13 @@ func (n *Node) compileTopology(next *snapshot) {
 		entry := &popEntry{endpoint: vasterlinev1.NewPopEndpoint(pop, n.topology.providerIDs), ports: pop.GetPorts()}
 		encoded, _ := proto.Marshal(entry.endpoint) // It holds only strings that were unmarshaled.
 		entry.digest = maphash.Bytes(digestSeed, encoded)
+		if pop.GetDrained() {
+			entry.drainVersion = next.topologyVersion
+		}
 		if before := previous.findPoP(id); before != nil {
+			if before.endpoint.GetDrained() && pop.GetDrained() {
+				entry.drainVersion = before.drainVersion
+			}
 			entry.undrainedAt = before.undrainedAt
 			if before.endpoint.GetDrained() && !pop.GetDrained() {
 				entry.undrainedAt = n.mesh.Now()

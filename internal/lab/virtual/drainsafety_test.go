@@ -10,19 +10,29 @@ import (
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
-func TestSecondDrainWaitsWhileItsSiteUsesTheFirstDrainedPoP(t *testing.T) {
+func TestSecondDrainOfASiteKeepsTheFirstSafe(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
-		secondary := b.network.topology.Sites[iad].SecondaryPoP
-		b.startFlow(voice, iad, sin)
-		b.setDrained(iad, true)
-		require.True(b.t, b.waitUntilSafeToStop(iad))
-		b.setDrained(secondary, true)
-		assert.False(b.t, b.waitUntilSafeToStop(secondary))
-		assert.Contains(b.t, b.getPoPStatus(secondary).GetDrain().GetDependentSites(), "site0")
+		secondary := b.drainBothPoPsOfABusySite()
+		assert.True(b.t, b.waitUntilSafeToStop(iad))
+		b.assertNoLoss(observeFlows(b.flows, time.Second, b.pops[iad].stop))
+		b.startPoP(iad)
 		b.setDrained(iad, false)
+		time.Sleep(stableTime)
 		assert.True(b.t, b.waitUntilSafeToStop(secondary))
 	})
+}
+
+func (b *backbone) drainBothPoPsOfABusySite() (secondary int) {
+	secondary = b.network.topology.Sites[iad].SecondaryPoP
+	b.startFlow(voice, iad, sin)
+	b.startFlow(voice, sin, iad)
+	b.setDrained(iad, true)
+	require.True(b.t, b.waitUntilSafeToStop(iad))
+	b.setDrained(secondary, true)
+	assert.False(b.t, b.waitUntilSafeToStop(secondary))
+	assert.Contains(b.t, b.getPoPStatus(secondary).GetDrain().GetDependentSites(), "site0")
+	return secondary
 }
 
 func TestBothMembersOfALastPoPAreNeverBothSafe(t *testing.T) {
