@@ -7,7 +7,7 @@
 **Cause.** Among drained PoPs an edge takes the first, so the second drain sent the site back to the first PoP. Each drain looked only at its own packets and routes.
 
 **Fix.** Among drained PoPs, members and ports, edges, ingresses and the solver prefer the one that was drained last, so that drain waits.
-A node that starts after both drains does not know their order. For that case a drain also waits while one of its sites has no undrained member and a drained one carries packets.
+A node that starts after both drains does not know their order. For that case a drain also waits while one of its sites has no undrained member and one that was drained before carries packets.
 
 The first attempt had only the second rule. The later drain waited, but stopping the first PoP still lost 3% of 200 pings, because the site had returned to it.
 Making every drain wait for all others was not built: one that cannot finish would block maintenance everywhere.

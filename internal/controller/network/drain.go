@@ -59,7 +59,7 @@ func buildMemberDrainProgress(snapshot *planner.Snapshot, index int, members []*
 	id := wire.PoPID(snapshot.PoPs[index].Id)
 	progress := &vasterlinev1.DrainProgress{PendingPopCount: snapshot.DrainPendingPoPCount}
 	if provider == wire.AnyProvider || isKnownToBeDown(snapshot, index) {
-		progress.DependentSites = listDependentSites(snapshot, index)
+		progress.DependentSites = listDependentSites(snapshot, index, snapshot.GetDrainStart(snapshot.PoPs[index], members...))
 	}
 	isIdle := true
 	for _, member := range members {

@@ -25,12 +25,13 @@ type popAttachments struct {
 	minimum attachment
 }
 
-func findAttachments(snapshot *planner.Snapshot, index int) popAttachments {
+// findAttachments takes a member that was drained after drainStart as undrained, because sites prefer it.
+func findAttachments(snapshot *planner.Snapshot, index int, drainStart wire.ConfigVersion) popAttachments {
 	pop, state := snapshot.PoPs[index], snapshot.GetPoPState(index)
 	found := popAttachments{bySite: map[uint32]attachment{}}
 	for _, member := range pop.ListJoinedMembers() {
 		report, current := snapshot.MemberReports[wire.PoPID(pop.Id)][member.Index], notAttached
-		switch isDrained := pop.Drained || member.Drained; {
+		switch isDrained := (pop.Drained || member.Drained) && !snapshot.GetDrainStart(pop, member).IsAfter(drainStart); {
 		case state == vasterlinev1.PopStatus_DOWN:
 			current = attachedToUnreachablePoP
 		case snapshot.IsMemberDown(index, member.Index):
@@ -51,14 +52,14 @@ func findAttachments(snapshot *planner.Snapshot, index int) popAttachments {
 
 // listDependentSites returns the sites that keep a drain at the PoP at index from being safe. An edge takes any
 // drained PoP or member as a last resort, so one of them can be idle only because another has taken its sites back.
-func listDependentSites(snapshot *planner.Snapshot, index int) (names []string) {
+func listDependentSites(snapshot *planner.Snapshot, index int, drainStart wire.ConfigVersion) (names []string) {
 	drained, isDown := snapshot.PoPs[index], isKnownToBeDown(snapshot, index)
 	if !drained.HasJoined() {
 		return nil
 	}
 	byPoP := make(map[string]popAttachments, len(snapshot.PoPs))
 	for other, pop := range snapshot.PoPs {
-		byPoP[pop.Name] = findAttachments(snapshot, other)
+		byPoP[pop.Name] = findAttachments(snapshot, other, drainStart)
 	}
 	for _, site := range snapshot.ListSites() {
 		best := notAttached

@@ -62,3 +62,17 @@ func (c *Config) countLaterDrains(earlier drain) (count uint8) {
 	}
 	return count
 }
+
+// GetDrainStart returns the version since which all of members of pop have been drained.
+func (c *Config) GetDrainStart(pop *vasterlinev1.Pop, members ...*vasterlinev1.Member) (latest wire.ConfigVersion) {
+	for _, member := range members {
+		start := c.drainVersions[drain{pop: pop.Name}]
+		if own := c.drainVersions[drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)}]; !pop.Drained || member.Drained && start.IsAfter(own) {
+			start = own
+		}
+		if start.IsAfter(latest) {
+			latest = start
+		}
+	}
+	return latest
+}
