@@ -51,7 +51,8 @@ func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
 		return nil, fmt.Errorf("%w to %s: %w", errNotSent, request.URL.Host, err)
 	}
 	// Connect would report this like a broken connection, and the call would be repeated until its deadline.
-	if err == nil && response.StatusCode == http.StatusNotFound {
+	// The API's own not_found has the same status, with a JSON body.
+	if err == nil && response.StatusCode == http.StatusNotFound && response.Header.Get("Content-Type") != "application/json" {
 		response.Body.Close()
 		return nil, connect.NewWireError(connect.CodeUnimplemented, fmt.Errorf("replica %s lacks the procedure %s", request.URL.Host, request.URL.Path))
 	}
