@@ -38,13 +38,17 @@ func (m *delayedMachine) Apply(command []byte) any {
 	return m.Machine.Apply(command)
 }
 
-// idleListener accepts no connection until ctx ends.
+// idleListener accepts no connection until it is closed.
 type idleListener struct {
 	net.Listener
-	ctx context.Context
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-func (idleListener) Close() error { return nil }
+func (l idleListener) Close() error {
+	l.cancel()
+	return nil
+}
 
 func (l idleListener) Accept() (net.Conn, error) {
 	<-l.ctx.Done()
@@ -74,8 +78,10 @@ func startTestReplica(t *testing.T) *testReplica {
 	require.NoError(t, err)
 	directories := store.Directories{Data: t.TempDir(), Credentials: t.TempDir()}
 	require.NoError(t, store.Bootstrap(directories, store.Seed{Members: []store.Member{{ID: 1, Name: "c0"}}, State: snapshot}))
+	var listener idleListener
+	listener.ctx, listener.cancel = context.WithCancel(context.WithoutCancel(t.Context()))
 	replicated, err := store.Open(store.Options{
-		ID: 1, Directories: directories, Machine: r.machine, Listener: idleListener{ctx: t.Context()}, Logger: slog.New(slog.DiscardHandler),
+		ID: 1, Directories: directories, Machine: r.machine, Listener: listener, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	var goroutines sync.WaitGroup
