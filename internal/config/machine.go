@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"time"
 
@@ -164,6 +165,9 @@ func (t *transaction) executeCommand(command *statev1.Command) (err *Error) {
 	case *statev1.Command_Join:
 		err = t.joinNode(request.Join, command.ReplicaNodeId)
 		t.result.NodeId = t.next.lastNodeID
+	case *statev1.Command_Backup:
+		t.recordAction(actionCreate, "backup", fmt.Sprint("revision-", t.base.revision), "")
+		err = requireRole(t.actor, vasterlinev1.Token_ADMIN)
 	case *statev1.Command_RemoveReplica:
 		err = t.recordReplicaRemoval(request.RemoveReplica.Name, command.ReplicaNodeId)
 	}

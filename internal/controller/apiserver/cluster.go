@@ -158,6 +158,13 @@ func (s *server) Backup(ctx context.Context, _ *connect.Request[vasterlinev1.Bac
 	if err != nil {
 		return convertError(err)
 	}
+	// A backup exports the CA key. While a replica cannot apply the audit entry, backups must still work.
+	command := &statev1.Command{Request: &statev1.Command_Backup{Backup: &vasterlinev1.BackupRequest{}}}
+	if s.Machine.State().CheckReplicaFeatures(command) == nil {
+		if _, err := s.proposeCommand(ctx, adminRoles, command); err != nil {
+			return convertError(err)
+		}
+	}
 	for chunk := range slices.Chunk(content, backupChunkBytes) {
 		if err := stream.Send(&vasterlinev1.BackupResponse{Chunk: chunk}); err != nil {
 			return err

@@ -44,6 +44,7 @@ type Command struct {
 	//	*Command_RemoveReplica
 	//	*Command_Inventory
 	//	*Command_FinishRestore
+	//	*Command_Backup
 	Request isCommand_Request `protobuf_oneof:"request"`
 	// The member with the name of the replica that joins or is removed, or 0.
 	ReplicaNodeId uint64 `protobuf:"varint,12,opt,name=replica_node_id,json=replicaNodeId,proto3" json:"replica_node_id,omitempty"`
@@ -193,6 +194,15 @@ func (x *Command) GetFinishRestore() *FinishRestore {
 	return nil
 }
 
+func (x *Command) GetBackup() *v1.BackupRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReplicaNodeId() uint64 {
 	if x != nil {
 		return x.ReplicaNodeId
@@ -235,6 +245,11 @@ type Command_FinishRestore struct {
 	FinishRestore *FinishRestore `protobuf:"bytes,31,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Command_Backup struct {
+	// Only writes the audit entry.
+	Backup *v1.BackupRequest `protobuf:"bytes,35,opt,name=backup,proto3,oneof"`
+}
+
 func (*Command_Apply) isCommand_Request() {}
 
 func (*Command_CreateTokens) isCommand_Request() {}
@@ -248,6 +263,8 @@ func (*Command_RemoveReplica) isCommand_Request() {}
 func (*Command_Inventory) isCommand_Request() {}
 
 func (*Command_FinishRestore) isCommand_Request() {}
+
+func (*Command_Backup) isCommand_Request() {}
 
 // Inventory is the software of the cluster's replicas and PoPs.
 type Inventory struct {
@@ -862,7 +879,7 @@ var File_vasterline_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xfb\x05\n" +
+	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xb3\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\funix_time_ns\x18\x02 \x01(\x03R\n" +
@@ -879,7 +896,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	" \x01(\v2\x1a.vasterline.v1.JoinRequestH\x00R\x04join\x12L\n" +
 	"\x0eremove_replica\x18\v \x01(\v2#.vasterline.v1.RemoveReplicaRequestH\x00R\rremoveReplica\x12>\n" +
 	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryH\x00R\tinventory\x12K\n" +
-	"\x0efinish_restore\x18\x1f \x01(\v2\".vasterline.state.v1.FinishRestoreH\x00R\rfinishRestore\x12&\n" +
+	"\x0efinish_restore\x18\x1f \x01(\v2\".vasterline.state.v1.FinishRestoreH\x00R\rfinishRestore\x126\n" +
+	"\x06backup\x18# \x01(\v2\x1c.vasterline.v1.BackupRequestH\x00R\x06backup\x12&\n" +
 	"\x0freplica_node_id\x18\f \x01(\x04R\rreplicaNodeIdB\t\n" +
 	"\arequest\"c\n" +
 	"\tInventory\x12#\n" +
@@ -966,12 +984,13 @@ var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*v1.DeleteTokenRequest)(nil),   // 12: vasterline.v1.DeleteTokenRequest
 	(*v1.JoinRequest)(nil),          // 13: vasterline.v1.JoinRequest
 	(*v1.RemoveReplicaRequest)(nil), // 14: vasterline.v1.RemoveReplicaRequest
-	(*v1.NodeSoftware)(nil),         // 15: vasterline.v1.NodeSoftware
-	(*v1.Violation)(nil),            // 16: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 17: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 18: vasterline.v1.Object
-	(*v1.Token)(nil),                // 19: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 20: vasterline.v1.AuditEntry
+	(*v1.BackupRequest)(nil),        // 15: vasterline.v1.BackupRequest
+	(*v1.NodeSoftware)(nil),         // 16: vasterline.v1.NodeSoftware
+	(*v1.Violation)(nil),            // 17: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 18: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 19: vasterline.v1.Object
+	(*v1.Token)(nil),                // 20: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 21: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	5,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
@@ -982,22 +1001,23 @@ var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	14, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
 	1,  // 6: vasterline.state.v1.Command.inventory:type_name -> vasterline.state.v1.Inventory
 	4,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
-	15, // 8: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
-	16, // 9: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	17, // 10: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	18, // 11: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	19, // 12: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	20, // 13: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	6,  // 14: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	1,  // 15: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
-	2,  // 16: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
-	3,  // 17: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
-	9,  // 18: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 8: vasterline.state.v1.Command.backup:type_name -> vasterline.v1.BackupRequest
+	16, // 9: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
+	17, // 10: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	18, // 11: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	19, // 12: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	20, // 13: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	21, // 14: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	6,  // 15: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 16: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	2,  // 17: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
+	3,  // 18: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
+	9,  // 19: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
@@ -1013,6 +1033,7 @@ func file_vasterline_state_v1_state_proto_init() {
 		(*Command_RemoveReplica)(nil),
 		(*Command_Inventory)(nil),
 		(*Command_FinishRestore)(nil),
+		(*Command_Backup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
