@@ -1,0 +1,20 @@
+package config
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+)
+
+func TestFastClockPrunesNoValidToken(t *testing.T) {
+	c := newTestClient(t)
+	id := NewTokenID(c.mustCreateToken(formatJoinToken("site", "acme-1")).token)
+	fastReplica := *c
+	fastReplica.now = new(c.now.Add(defaultJoinTokenLifetime + expiredTokenRetention))
+	fastReplica.mustApply(`operations {put {tenant {name: "initech"}}}`)
+	knownbug.ExpectFailure(t, "journal/bug-fast-clock-prunes-tokens.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.NotNil(t, c.machine.State().FindToken(id))
+	})
+}
