@@ -14,7 +14,7 @@ import (
 func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
 		Epoch: snapshot.Epoch.String(), Revision: snapshot.Version.Revision, PlannedRevision: snapshot.PlannedVersion.Revision,
-		PopCount: uint32(len(snapshot.PoPs)), FullestPath: findFullestPath(snapshot),
+		PopCount: uint32(len(snapshot.PoPs) + len(snapshot.OmittedPoPs)), FullestPath: findFullestPath(snapshot),
 	}
 	for _, provider := range snapshot.Providers {
 		counts := snapshot.CountPaths(int(provider.Id))
@@ -39,6 +39,9 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 			response.CurrentRevisionPopCount++
 		}
 	}
+	for _, pop := range snapshot.OmittedPoPs {
+		response.Pops = append(response.Pops, buildOmittedPoPStatus(pop))
+	}
 	addInventory(response, snapshot)
 	var err error
 	response.Pops, err = selectByName(response.Pops, "PoP", request.Pop)
@@ -51,12 +54,25 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 	return response, err
 }
 
+func newPoPStatus(pop *vasterlinev1.Pop, state vasterlinev1.PopStatus_State) *vasterlinev1.PopStatus {
+	return &vasterlinev1.PopStatus{Name: pop.Name, Id: pop.Id, Latitude: pop.Latitude, Longitude: pop.Longitude, State: state}
+}
+
+// buildOmittedPoPStatus shows every drain as complete, because a PoP without a key carries nothing.
+func buildOmittedPoPStatus(pop *vasterlinev1.Pop) *vasterlinev1.PopStatus {
+	status, drains := newPoPStatus(pop, vasterlinev1.PopStatus_DOWN), map[bool]*vasterlinev1.DrainProgress{true: {SafeToStop: true}}
+	status.Drain = drains[pop.Drained]
+	for _, port := range pop.Ports {
+		idle := &vasterlinev1.Utilization{CapacityMbps: port.CapacityMbps}
+		status.Ports = append(status.Ports, &vasterlinev1.PortStatus{Provider: port.Provider, Outbound: idle, Inbound: idle, Drain: drains[port.Drained]})
+	}
+	return status
+}
+
 func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStatus {
 	pop := snapshot.PoPs[index]
 	id := wire.PoPID(pop.Id)
-	status := &vasterlinev1.PopStatus{
-		Name: pop.Name, Id: pop.Id, Latitude: pop.Latitude, Longitude: pop.Longitude, State: snapshot.GetPoPState(index),
-	}
+	status := newPoPStatus(pop, snapshot.GetPoPState(index))
 	if report, found := snapshot.Reports[id]; found {
 		status.ReportTime = timestamppb.New(report.ReceivedAt)
 		status.Epoch, status.Revision = wire.Epoch(report.Epoch).String(), report.Revision

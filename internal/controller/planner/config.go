@@ -12,8 +12,9 @@ import (
 // Config is the immutable part of the configuration that routes depend on. Each slice is sorted by ID.
 type Config struct {
 	Providers []*vasterlinev1.Provider
-	PoPs      []*vasterlinev1.Pop
-	Classes   []*vasterlinev1.Class
+	// PoPs are those of the topology. OmittedPoPs are the rest of declaredPoPs.
+	PoPs, OmittedPoPs, declaredPoPs []*vasterlinev1.Pop
+	Classes                         []*vasterlinev1.Class
 	// DrainVersion is the last version that drained or undrained a PoP or port.
 	DrainVersion wire.ConfigVersion
 	// drainVersions holds the version in which this planner first saw each drain.
@@ -24,13 +25,14 @@ type Config struct {
 func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 	next := &Config{
 		Providers:    applyObjects(c.Providers, update, (*vasterlinev1.Object).GetProvider),
-		PoPs:         applyObjects(c.PoPs, update, (*vasterlinev1.Object).GetPop),
+		declaredPoPs: applyObjects(c.declaredPoPs, update, (*vasterlinev1.Object).GetPop),
 		Classes:      applyObjects(c.Classes, update, (*vasterlinev1.Object).GetClass),
 		DrainVersion: c.DrainVersion,
 	}
-	if slices.Equal(c.Providers, next.Providers) && slices.Equal(c.PoPs, next.PoPs) && slices.Equal(c.Classes, next.Classes) {
+	if slices.Equal(c.Providers, next.Providers) && slices.Equal(c.declaredPoPs, next.declaredPoPs) && slices.Equal(c.Classes, next.Classes) {
 		return c
 	}
+	next.PoPs, next.OmittedPoPs = selectTopologyPoPs(next.declaredPoPs)
 	if !slices.Equal(c.listDrains(), next.listDrains()) {
 		next.DrainVersion = wire.NewConfigVersion(update)
 	}
@@ -41,11 +43,28 @@ func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 	return next
 }
 
+// selectTopologyPoPs keeps a few PoPs that have not joined, so that operators see their paths as down. Many are
+// omitted, because a topology takes quadratic memory and a solve cubic time.
+func selectTopologyPoPs(declared []*vasterlinev1.Pop) (included, omitted []*vasterlinev1.Pop) {
+	const maxUnjoinedCount = 128
+	for _, pop := range declared {
+		if pop.HasJoined() {
+			included = append(included, pop)
+		} else {
+			omitted = append(omitted, pop)
+		}
+	}
+	if len(omitted) <= maxUnjoinedCount {
+		return declared, nil
+	}
+	return included, omitted
+}
+
 // drain names a drained port, or a drained PoP or member if provider is empty.
 type drain struct{ pop, provider string }
 
 func (c *Config) listDrains() (drains []drain) {
-	for _, pop := range c.PoPs {
+	for _, pop := range c.declaredPoPs {
 		if pop.Drained {
 			drains = append(drains, drain{pop: pop.Name})
 		}

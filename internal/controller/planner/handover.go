@@ -100,8 +100,8 @@ func (p *Planner) recordSites(update *vasterlinev1.ConfigUpdate) {
 type popsByName map[string]*vasterlinev1.Pop
 
 func (c *Config) indexPoPs() popsByName {
-	index := make(popsByName, len(c.PoPs))
-	for _, pop := range c.PoPs {
+	index := make(popsByName, len(c.declaredPoPs))
+	for _, pop := range c.declaredPoPs {
 		index[pop.Name] = pop
 	}
 	return index
