@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	"vasterline.dev/vasterline/internal/config"
 	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/history"
@@ -105,6 +106,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		ID:          r.options.Credentials.Identity().NodeID,
 		Directories: getDirectories(r.options.Config),
 		Machine:     r.machine,
+		IsRejection: func(result any) bool { return result.(*statev1.Result).ErrorCode != 0 },
 		Software:    feature.DescribeReplica(),
 		Addresses:   newMember(r.options.Config, 0).Addresses,
 		Listener:    r.endpoint.Listen(transport.ProtocolRaft),

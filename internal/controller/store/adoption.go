@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxAdoptionSize leaves room for a snapshot and a repeated adoption in one record of the log.
+const maxAdoptionSize = maxRecordSize / 3
+
 // adoption is the first line of an entryAdoption. The machine state of a diverged replica follows it.
 type adoption struct {
 	// BaseIndex is the index up to which the state has every write of the cluster.
@@ -17,7 +20,7 @@ type adoption struct {
 
 // proposeAdoption offers this replica's state to a cluster that has lost some of its writes and made no others.
 func (s *Store) proposeAdoption(leader *peer) {
-	if time.Since(s.lastAdoptionTime) < commitTimeout {
+	if time.Since(s.lastAdoptionTime) < commitTimeout+time.Duration(s.snapshotSize+s.uncompactedSize)*stallTimeoutPerByte {
 		return
 	}
 	s.lastAdoptionTime = time.Now()
@@ -26,9 +29,9 @@ func (s *Store) proposeAdoption(leader *peer) {
 	s.machineTasks = append(s.machineTasks, func() {
 		offer.Revision = s.options.Machine.Revision()
 		state, err := s.options.Machine.Snapshot()()
-		if err != nil || len(state) > MaxCommandSize {
+		if err != nil || len(state) > maxAdoptionSize {
 			s.options.Logger.Error("cannot return lost writes to the cluster: restore it from an offline backup of this replica",
-				"state_bytes", len(state), "limit_bytes", MaxCommandSize, "error", err)
+				"state_bytes", len(state), "limit_bytes", maxAdoptionSize, "error", err)
 			return
 		}
 		message := s.buildProposalMessage(&proposal{
@@ -59,4 +62,12 @@ func (c *clusterState) applyAdoption(payload []byte) (*Seed, error) {
 		c.Fence = nil
 	}
 	return &Seed{Generation: c.Generation, State: state}, nil
+}
+
+func (s *Store) updateLastAcceptedWrite(applied []effect) {
+	for _, e := range applied {
+		if e.write != (entryID{}) && (e.header.Kind != entryCommand || s.options.IsRejection == nil || !s.options.IsRejection(e.outcome.result)) {
+			s.lastAcceptedWrite = e.write
+		}
+	}
 }

@@ -24,6 +24,9 @@ import (
 	"vasterline.dev/vasterline/internal/ctxtime"
 )
 
+// rejectedCommand has no effect on a listMachine, and the result nil.
+const rejectedCommand = "rejected"
+
 // listMachine appends each command's first word to a list, and returns the list's length.
 type listMachine struct {
 	mutex  sync.Mutex
@@ -31,6 +34,9 @@ type listMachine struct {
 }
 
 func (m *listMachine) Apply(command []byte) any {
+	if string(command) == rejectedCommand {
+		return nil
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	value, _, _ := bytes.Cut(command, []byte(" "))
@@ -171,6 +177,7 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 			Addresses:            c.getAddresses(id),
 			Logger:               slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
 			HasAllHighWaterMarks: func() bool { return !c.options.hasPoP || r.getHighestHighWaterMark() != HighWaterMark{} },
+			IsRejection:          func(result any) bool { return result == nil },
 			OnLeadership: func(ctx context.Context, leadership Leadership) {
 				_, isDuplicate := c.leaderships.LoadOrStore(leadership, id)
 				assert.False(c.t, isDuplicate, "leadership %+v began twice", leadership)

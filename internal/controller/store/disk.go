@@ -190,10 +190,8 @@ func (d *disk) updateMemory(message *raftpb.Message) error {
 // storeBatch makes a batch durable. The marker follows the log, so that a crash between the two
 // cannot look like a rollback.
 func (d *disk) storeBatch(batch diskBatch) error {
-	previousPosition, previousSnapshotIndex := d.position, d.snapshotIndex
-	hasEntries := false
+	previousSnapshotIndex := d.snapshotIndex
 	for _, message := range batch.messages {
-		hasEntries = hasEntries || len(message.Entries) > 0
 		if err := d.updateMemory(message); err != nil {
 			return err
 		}
@@ -204,8 +202,8 @@ func (d *disk) storeBatch(batch diskBatch) error {
 	}
 	if d.snapshotIndex != previousSnapshotIndex {
 		err = d.rewriteLog(batch.findSnapshot(d.snapshotIndex))
-	} else if err = d.writeMessages(batch.messages...); err == nil && (hasEntries || d.position != previousPosition || batch.isMarkerDirty) {
-		err = d.syncFile(d.logFile) // A new commit index alone waits for the next save of the peers' records.
+	} else if err = d.writeMessages(batch.messages...); err == nil && len(batch.messages) > 0 {
+		err = d.syncFile(d.logFile) // Raft could lose a commit index, but it is the proof of a write that a reverted peer lacks.
 	}
 	if err != nil {
 		return fmt.Errorf("store log %s: %w", d.getLogPath(), err)

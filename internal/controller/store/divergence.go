@@ -21,6 +21,8 @@ type logSummary struct {
 	LastWrite entryID `json:"last_write"`
 	// Notice is set by a leader for a diverged peer.
 	Notice *divergenceNotice `json:"notice,omitempty"`
+	// IncludedWrite answers a notice whose sender is the one that lacks writes: this log includes its last write.
+	IncludedWrite entryID `json:"included_write,omitzero"`
 }
 
 // divergenceNotice has the leader's applied state, from which a diverged replica chooses the repair.
@@ -33,8 +35,9 @@ type divergenceNotice struct {
 type peerLog struct {
 	sentSummary, receivedSummary *logSummary
 	// checkedTerm is the term in which this replica, as the leader, derived isDiverged from receivedSummary.
-	checkedTerm uint64
-	isDiverged  bool
+	checkedTerm   uint64
+	isDiverged    bool
+	includedWrite entryID // for sentSummary
 }
 
 // replayCluster returns the cluster state after the stored entries up to index.
@@ -53,6 +56,12 @@ func (s *Store) updateSummary(p *peer) {
 	status := s.node.BasicStatus()
 	committed := s.replayCluster(s.storedCommitIndex).History
 	summary := &logSummary{Last: committed.Last, LastWrite: committed.LastWrite}
+	if s.appliedIndex >= committed.LastWriteIndex {
+		summary.LastWrite = s.lastAcceptedWrite
+	}
+	if committed.reflectsEntry(p.includedWrite) { // The log may have been discarded since.
+		summary.IncludedWrite = p.includedWrite
+	}
 	if p.isDiverged && p.checkedTerm == status.GetTerm() && status.RaftState == raft.StateLeader {
 		summary.Notice = &divergenceNotice{Term: status.GetTerm(), Cluster: s.cluster}
 	}
@@ -135,13 +144,22 @@ func (s *Store) tickDivergence() {
 	case other.History.containsEntry(own.History.Last):
 		// The notice concerns a log that was already discarded.
 	case other.Fence != nil && !other.History.reflectsEntry(own.History.Last) &&
-		own.History.reflectsEntry(other.History.LastWrite) && reflect.DeepEqual(own.Membership, other.Membership):
+		own.History.reflectsEntry(leader.receivedSummary.LastWrite) && reflect.DeepEqual(own.Membership, other.Membership):
 		s.proposeAdoption(leader)
-	case other.History.reflectsEntry(own.History.LastWrite) && s.isDiskIdle():
+	case other.History.reflectsEntry(s.lastAcceptedWrite) && s.isDiskIdle():
 		if err := s.discardLog(); err != nil {
 			s.stop(fmt.Errorf("discard diverged log %s: %w", s.disk.getLogPath(), err))
 		}
+	case !other.History.reflectsEntry(s.lastAcceptedWrite) && own.History.reflectsEntry(other.History.LastWrite):
+		leader.includedWrite = other.History.LastWrite
+		s.updateSummary(leader)
 	}
+}
+
+// hasEveryStoredWrite reports whether a diverged peer has shown that this log's further entries hold no write.
+func (s *Store) hasEveryStoredWrite(p *peer) bool {
+	return p.receivedSummary != nil && p.receivedSummary.IncludedWrite != entryID{} && s.isDiskIdle() && !s.node.HasReady() &&
+		p.receivedSummary.IncludedWrite == s.replayCluster(math.MaxUint64).History.LastWrite
 }
 
 func (s *Store) isDiskIdle() bool {

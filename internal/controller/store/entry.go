@@ -49,6 +49,7 @@ type effect struct {
 	adopted    *Seed
 	confChange *raftpb.ConfChange
 	outcome    outcome
+	write      entryID // history.LastWrite, if the entry has set it
 }
 
 // updateMachine applies the entry's command or adopted state, if it has one and it was not refused.

@@ -8,7 +8,7 @@ import (
 )
 
 // retainedTermCount is the number of elections after which a returning replica can no longer be checked.
-const retainedTermCount = 256
+const retainedTermCount = 16384
 
 // entryID identifies a log entry, and with it all earlier ones. Raft's term and index do not suffice: a
 // replica that forgets its vote can elect a second leader in the same term.

@@ -117,6 +117,9 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 		} else if entry.GetType() == raftpb.EntryConfChange {
 			s.node.ApplyConfChange(&raftpb.ConfChange{}) // Raft expects this call for a canceled change.
 		}
+		if s.cluster.History.LastWriteIndex == entry.GetIndex() {
+			effects[i].write = s.cluster.History.LastWrite
+		}
 		if effects[i].header.Kind == entryProbe {
 			s.lastProbe = effects[i].outcome.result.(position)
 		}
@@ -135,6 +138,7 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 		}
 		s.postEvent(func() {
 			s.completeProposals(effects)
+			s.updateLastAcceptedWrite(effects)
 			s.setApplied(last.GetTerm(), last.GetIndex())
 			for _, response := range message.Responses {
 				s.stepNode(response)

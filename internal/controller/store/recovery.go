@@ -97,6 +97,9 @@ func (s *Store) admitMessage(sender *peer, message *raftpb.Message) bool {
 	if isTermUnknown || s.isDiskStalled() || message.GetFrom() != sender.member.ID || message.GetTo() != s.options.ID {
 		return false
 	}
+	if kind := message.GetType(); (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && s.hasEveryStoredWrite(sender) {
+		message.LogTerm = message.Term // Raft would prefer this log, which is ahead only by elections that a rollback erased.
+	}
 	switch floor := s.marker.Floor; message.GetType() {
 	case raftpb.MsgVote:
 		hasVotedForOther := message.GetTerm() == floor.Term && floor.Vote != 0 && floor.Vote != message.GetFrom()

@@ -110,6 +110,7 @@ func (s *Store) scheduleRestore(snapshot *raftpb.Snapshot) {
 			for _, p := range s.submitted {
 				s.abandonProposal(p, "the replica caught up from a snapshot")
 			}
+			s.lastAcceptedWrite = cluster.History.LastWrite
 			s.setApplied(term, index)
 		})
 	})

@@ -57,7 +57,9 @@ type Store struct {
 	nextResponses []*raftpb.Message // released when nextBatch is durable
 	diskDeadline  time.Time         // zero while the disk is idle
 
-	cluster                       clusterState // includes the entries in machineTasks
+	cluster clusterState // includes the entries in machineTasks
+	// lastAcceptedWrite is the last applied write, apart from commands that the machine has rejected since its snapshot.
+	lastAcceptedWrite             entryID
 	machineTasks                  []func()
 	appliedTerm, appliedIndex     uint64
 	uncompactedSize, snapshotSize int
@@ -115,7 +117,7 @@ func (s *Store) loadState() error {
 	if err := s.disk.storeBatch(diskBatch{marker: s.marker, isMarkerDirty: true}); err != nil {
 		return err
 	}
-	s.cluster, s.snapshotSize = cluster, len(state)
+	s.cluster, s.snapshotSize, s.lastAcceptedWrite = cluster, len(state), cluster.History.LastWrite
 	s.appliedTerm, s.appliedIndex = snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex()
 	s.publishCluster()
 	s.storeHello(cluster.Membership)

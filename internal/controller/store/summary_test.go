@@ -12,8 +12,7 @@ import (
 // transferLeadership makes successor lead without a restart or a loss of contact.
 func (c *testCluster) transferLeadership(successor uint64) {
 	c.t.Helper()
-	leaderID, _ := c.waitForLeader()
-	leader := c.getReplica(leaderID)
+	leader := c.getReplica(c.getReplica(successor).Status().LeaderID)
 	leader.postEvent(func() { leader.node.TransferLeader(successor) })
 	c.waitUntil("the successor leads", func() bool { return c.getReplica(successor).Status().LeaderID == successor })
 }

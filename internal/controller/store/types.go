@@ -88,11 +88,13 @@ type HighWaterMark struct {
 // WriteID identifies a committed write, and with it all earlier ones.
 type WriteID entryID
 
-// Options configures a replica. Software, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
+// Options configures a replica. IsRejection, Software, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
 	Machine     StateMachine
+	// IsRejection reports whether a result of Machine.Apply means that the command changed nothing.
+	IsRejection func(result any) bool
 	// Software is reported to the other replicas.
 	Software *vasterlinev1.Software
 	// Addresses are this replica's current ones. Peers dial them when those of its Member do not answer.
