@@ -72,7 +72,8 @@ Five replicas with round trips of 300 ms, two of which return, take 4.8 to 8.8 s
 
 - If a volume snapshot is reverted and no reachable replica or PoP saw the write, reads are stale until B returns.
 - If the erased terms had elections but no write, A and C then accept writes, and B wins the next election, nothing conflicts
-  but the cluster stops as if it did. Discarding B's log there could leave no intact majority. This is reasoned, not tested.
+  but the cluster stops as if it did. Discarding B's log there could leave no intact majority. A test later confirmed
+  this; `bug-reverted-volume.md` has the fix.
 - In the lab, a replica restarted with an empty disk served again after 2.3 to 2.6 s, and one with an old disk
   after 1.8 s. The empty one knows no addresses and waits for its peers to redial. Keeping the membership in the
   marker would let it dial first.
