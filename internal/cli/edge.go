@@ -69,14 +69,20 @@ func newEdgeCommand() *cobra.Command {
 	flags.TextVar(&config.VirtualAddress, "virtual-address", netip.Addr{}, "`IP` address that VRRP moves between the site's two edges; its holder is the active edge")
 	guard := newEdgeHostCommand("guard", "Make the tenant's prefixes unreachable until the edge runs; for boot scripts",
 		func(_ *cobra.Command, _ string, config *nodeconfig.Edge) error { return daemon.GuardEdge(config) })
+	var keepsFiles bool
 	erase := newEdgeHostCommand("erase", "Remove the routes, rules, key and configuration file of a stopped edge",
 		func(command *cobra.Command, configPath string, config *nodeconfig.Edge) error {
-			if err := daemon.EraseEdge(command.OutOrStdout(), configPath, config); err != nil {
+			if err := daemon.EraseEdge(command.OutOrStdout(), configPath, config, keepsFiles); err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), "Erased the edge. Packets for the tenant's prefixes now follow the host's own routes.")
+			summary := "Erased the edge."
+			if keepsFiles {
+				summary = "Erased the edge's routes and rules."
+			}
+			fmt.Fprintln(command.OutOrStdout(), summary, "Packets for the tenant's prefixes now follow the host's own routes.")
 			return nil
 		})
+	erase.Flags().BoolVar(&keepsFiles, "routes-only", false, "keep the key and all files, as for a downgrade")
 	return newCommandGroup("edge", "Join and run the agent at a customer site",
 		join, newRunCommand("edge", &nodeconfig.Edge{}, daemon.RunEdge), newEdgeStatusCommand(), guard, erase)
 }
@@ -106,8 +112,8 @@ func newEdgeHostCommand(name, summary string, run func(command *cobra.Command, c
 	configPath := addConfigFlag(command, "edge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var config nodeconfig.Edge
-		if err := nodeconfig.Read(*configPath, &config); err != nil {
-			return exitError{err, 2}
+		if err := readNodeConfig(*configPath, &config); err != nil {
+			return err
 		}
 		return run(command, *configPath, &config)
 	}

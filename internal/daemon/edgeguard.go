@@ -47,15 +47,16 @@ func openRouting(config *nodeconfig.Edge, stored *vasterlinev1.Assignment) (*hos
 	return reconciler, known, errors.Join(knownErr, routingErr)
 }
 
-// EraseEdge removes the routes, rules and files of an edge that does not run. It keeps files that the edge did not write.
-func EraseEdge(output io.Writer, configPath string, config *nodeconfig.Edge) error {
+// EraseEdge removes the routes, rules and files of an edge that does not run. It keeps files that the edge did not write,
+// and with keepsFiles all others too.
+func EraseEdge(output io.Writer, configPath string, config *nodeconfig.Edge, keepsFiles bool) error {
 	lock, err := lockIdentity(config.Common)
 	if err == nil {
 		defer lock.Close()
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("stop the edge first: %w", err)
 	}
-	if err := errors.Join(erasePreviousRouting(config, func(*nodeconfig.Edge) error { return nil }), eraseRouting(config.TUN)); err != nil {
+	if err := errors.Join(erasePreviousRouting(config, func(*nodeconfig.Edge) error { return nil }), eraseRouting(config.TUN)); err != nil || keepsFiles {
 		return err
 	}
 	for _, directory := range []string{config.DataDirectory, config.CredentialsDirectory} {
