@@ -16,6 +16,7 @@ const (
 	// A delay that is minFall below all earlier ones is reported after minFallCount samples and minFallDuration.
 	// minFall exceeds the drift within two delay windows.
 	minFall, minFallCount, minFallDuration = 500 * time.Microsecond, 3, 200 * time.Millisecond
+	maxFloorNoise                          = time.Millisecond
 	// Two clocks drift apart by at most one part in driftDivisor.
 	driftDivisor = 5000
 )
@@ -41,12 +42,19 @@ type delayFloor struct {
 	rawDelay, fallMaximum    wire.Timestamp
 	fallCount                int
 	updatedAt, fallStartedAt time.Duration
+	// noise is the mean change between the samples of an idle path, each clipped to maxFloorNoise. Jitter makes
+	// consecutive low samples rare there, so a fall that the noise explains needs no confirmation.
+	noise time.Duration
 }
 
-func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp) {
+func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp, change time.Duration) {
 	if f.updatedAt == 0 {
-		f.rawDelay, f.updatedAt = rawDelay, now
+		f.rawDelay, f.updatedAt, f.noise = rawDelay, now, maxFloorNoise
 	}
+	if now-f.updatedAt < minFallDuration {
+		change = 0
+	}
+	f.noise += (min(change, maxFloorNoise) - f.noise) / 8
 	f.rawDelay += wire.NewTimestamp(now/driftDivisor) - wire.NewTimestamp(f.updatedAt/driftDivisor)
 	if f.updatedAt = now; !f.isFarAbove(rawDelay) {
 		f.rawDelay, f.fallCount = MinRawDelay(f.rawDelay, rawDelay), 0
@@ -63,7 +71,7 @@ func (f *delayFloor) addSample(now time.Duration, rawDelay wire.Timestamp) {
 }
 
 func (f *delayFloor) isFarAbove(rawDelay wire.Timestamp) bool {
-	return f.rawDelay.Sub(rawDelay) > minFall
+	return f.rawDelay.Sub(rawDelay) > minFall+3*f.noise
 }
 
 // addRawDelays returns the round trip of two opposite paths, in which the clock offsets cancel.
@@ -92,7 +100,7 @@ func (e *delayEstimator) addSample(now time.Duration, rawDelay wire.Timestamp, r
 	}
 	e.roundTrip += (roundTrip - e.roundTrip) / 8
 	e.base.AddSample(now, rawDelay)
-	e.floor.addSample(now, rawDelay)
+	e.floor.addSample(now, rawDelay, rawDelay.Sub(e.lastRawDelay).Abs())
 	e.detectStep(now, rawDelay, slack)
 	e.jitter += (min(rawDelay.Sub(e.lastRawDelay).Abs(), delayStep) - e.jitter) / 16
 	e.lastRawDelay = rawDelay
