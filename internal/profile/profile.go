@@ -37,9 +37,13 @@ func Read(path string) (client.Options, error) {
 	return client.Options{Endpoints: content.Endpoints, Token: content.Token, CACertificate: []byte(content.CACertificate)}, nil
 }
 
+func encodeProfile(options client.Options) ([]byte, error) {
+	return yaml.Marshal(file{formatVersion, options.Endpoints, options.Token, string(options.CACertificate)})
+}
+
 // Write stores a profile at path atomically, for its owner only.
 func Write(path string, options client.Options) error {
-	text, err := yaml.Marshal(file{formatVersion, options.Endpoints, options.Token, string(options.CACertificate)})
+	text, err := encodeProfile(options)
 	if err != nil {
 		return err
 	}
@@ -67,9 +71,22 @@ func ReplaceEndpoints(path string, endpoints []string) error {
 		}
 	}
 	var status unix.Stat_t
-	if err := cmp.Or(unix.Stat(path, &status), Write(path, options)); err != nil {
+	text, err := encodeProfile(options)
+	if err := cmp.Or(err, unix.Stat(path, &status)); err != nil {
 		return err
 	}
-	// A command under sudo must leave the profile readable by its owner.
-	return os.Lchown(path, int(status.Uid), -1)
+	pending, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer pending.Cleanup() //nolint:errcheck // It matters only after another error.
+	// A command under sudo must leave the profile readable by its owner and group.
+	_, err = pending.Write(text)
+	if err := cmp.Or(err, pending.Chown(int(status.Uid), int(status.Gid))); err != nil {
+		return err
+	}
+	if err := pending.Chmod(os.FileMode(status.Mode).Perm()); err != nil {
+		return err
+	}
+	return pending.CloseAtomicallyReplace()
 }
