@@ -19,6 +19,8 @@ const (
 	maxFloorNoise                          = time.Millisecond
 	// Two clocks drift apart by at most one part in driftDivisor.
 	driftDivisor = 5000
+	// maxBaseDrift is the drift since the oldest sample of a base delay.
+	maxBaseDrift = 2 * delayWindow / driftDivisor
 )
 
 // delayEstimator tracks an outbound path's delay.
@@ -120,7 +122,7 @@ func (e *delayEstimator) detectStep(now time.Duration, rawDelay wire.Timestamp, 
 		}
 	case e.riseStartedAt == 0:
 		e.riseStartedAt = now // One late datagram is not a step.
-	case rise > maxJitter || now-e.riseStartedAt >= smallStepDuration:
+	case rise > maxJitter+maxBaseDrift || now-e.riseStartedAt >= smallStepDuration:
 		e.stepEnd = now + stepMemory
 	}
 }

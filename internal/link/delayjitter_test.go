@@ -25,3 +25,12 @@ func TestIdlePathWithJitterReportsItsLeastDelay(t *testing.T) {
 	}
 	assert.Less(t, withheldCount, pathCount*sampleCount/100)
 }
+
+func TestJitterWithClockDriftIsNoDelayStep(t *testing.T) {
+	const start, baseDelay = time.Hour, 5 * time.Millisecond
+	var estimator delayEstimator
+	for index, rise := range []time.Duration{0, maxJitter, maxJitter + maxBaseDrift} {
+		estimator.addSample(start+time.Duration(index)*20*time.Millisecond, wire.NewTimestamp(baseDelay+rise), 2*baseDelay, 0)
+	}
+	assert.Zero(t, estimator.stepEnd)
+}
