@@ -138,7 +138,8 @@ func (s *searcher) placeSecondCopies(placements []*placement) {
 
 // findBackups returns routes that share no transit PoP with primary or with each other. They name
 // no provider, so a provider outage changes none of them. If one provider's outage would break
-// them all, a further route avoids that provider. It returns previous itself if it is still good.
+// them all, a further route avoids that provider. Without any disjoint route, each transit PoP and each
+// hop of primary gets a backup that avoids it. It returns previous itself if it is still good.
 func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []wire.SegmentList {
 	q := s.newDisjointQuery(primary)
 	q.excludeDirect = primary.hopCount == 1
@@ -158,14 +159,21 @@ func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []
 		if list.isEmpty() {
 			break
 		}
-		var segments wire.SegmentList
-		for segmentIndex, pop := range list.pops[:list.hopCount+1] {
-			segments[segmentIndex] = wire.NewSegment(s.PoPs[pop].ID, wire.AnyProvider)
-		}
-		backups = append(backups, segments)
+		backups = append(backups, s.encodeList(&list).RemoveProviders())
 		excludedPoPs = append(excludedPoPs, list.transitPoPs()...)
 		q.excludeDirect = q.excludeDirect || list.hopCount == 1
 		requiredProviders = s.findRequiredProviders(&list, requiredProviders)
+	}
+	if len(backups) == 0 && primary.hopCount > 1 {
+		var lists []hopList
+		for _, partial := range s.listSingleFailureQueries(primary) {
+			if slices.ContainsFunc(lists, func(list hopList) bool { return s.satisfies(&list, &partial) }) {
+				continue
+			}
+			if list := findNextBackup(partial); !list.isEmpty() {
+				lists, backups = append(lists, list), append(backups, s.encodeList(&list).RemoveProviders())
+			}
+		}
 	}
 	for ; requiredProviders != 0; requiredProviders &= requiredProviders - 1 {
 		q.excludedPoPs, q.excludeDirect, q.excludedProviders = nil, false, requiredProviders&-requiredProviders
@@ -177,6 +185,20 @@ func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []
 		return previous
 	}
 	return append([]wire.SegmentList(nil), backups...)
+}
+
+// listSingleFailureQueries returns a query for each transit PoP and each hop of primary, which excludes only that.
+func (n *network) listSingleFailureQueries(primary *hopList) (queries []query) {
+	q := n.newDisjointQuery(primary)
+	for _, pop := range primary.transitPoPs() {
+		q.excludedPoPs = []uint16{pop}
+		queries = append(queries, q)
+	}
+	for index := range primary.hopCount {
+		q.excludedPoPs, q.excludedHop = nil, [2]uint16(primary.pops[index:])
+		queries = append(queries, q)
+	}
+	return queries
 }
 
 // findRequiredProviders returns the providers in the mask candidates that are the only one of some hop of list.

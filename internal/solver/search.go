@@ -17,6 +17,8 @@ type query struct {
 	excludedProviders     uint8
 	// excludeDirect requires at least one transit PoP.
 	excludeDirect bool
+	// excludedHop holds the indexes of a hop's two PoPs. The zero value is no hop.
+	excludedHop [2]uint16
 }
 
 // searcher answers queries. Each goroutine has its own, for the scratch memory.
@@ -115,6 +117,9 @@ func (s *searcher) completeRoute(prefix *label, q *query, best *label) {
 // selectProvider returns the cheapest path of a hop that q allows, or infiniteCost.
 func (n *network) selectProvider(from, to int, q *query) (bestProvider int, bestCost cost) {
 	bestCost = infiniteCost
+	if q.excludedHop == [2]uint16{uint16(from), uint16(to)} {
+		return 0, bestCost
+	}
 	if n.hostScope == transitHosts && to != q.target && q.spareBps > max(n.getHostSpareBps(to, q.utilization), 0) {
 		return 0, bestCost
 	}
@@ -146,6 +151,11 @@ func (n *network) hasUsablePorts(q *query) bool {
 
 // satisfies reports whether list meets the constraints of q.
 func (n *network) satisfies(list *hopList, q *query) bool {
+	for index := range list.hopCount {
+		if q.excludedHop == [2]uint16(list.pops[index:]) {
+			return false
+		}
+	}
 	return (list.hopCount > 1 || !q.excludeDirect) && list.getProviderMask()&q.excludedProviders == 0 &&
 		!list.crossesAny(q.excludedPoPs) && n.computeCost(list) < q.costLimit &&
 		(q.spareBps <= 0 || n.routeSpareBps(list, q.utilization) >= q.spareBps)
