@@ -91,11 +91,18 @@ func (w *Writer) sendQueued() {
 			// The cause may be the MTU, the device or the IPsec policy of this one route.
 			w.sendUnsegmented(index)
 		default:
-			w.failedCount++
+			w.countFailure(errno)
 		}
 		index += max(sentCount, 1)
 	}
 	w.queuedCount = 0
+}
+
+// countFailure leaves out a destination without a route. That is a path that is down, and no fault of the node.
+func (w *Writer) countFailure(errno unix.Errno) {
+	if errno != unix.ENETUNREACH && errno != unix.EHOSTUNREACH && errno != unix.EADDRNOTAVAIL {
+		w.failedCount++
+	}
 }
 
 func (w *Writer) sendUnsegmented(index int) {
@@ -103,7 +110,7 @@ func (w *Writer) sendUnsegmented(index int) {
 	for message.Data = range slices.Chunk(message.Data, message.SegmentSize) {
 		w.encodeHeader(index)
 		if _, errno := w.socket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), 1); errno != 0 {
-			w.failedCount++
+			w.countFailure(errno)
 			return // The destination is at fault, not GSO.
 		}
 	}
