@@ -31,6 +31,9 @@ var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.
 // A route in doubt has failed or has only stalled, and it takes most of a second to tell. Meanwhile an
 // expedited packet is hedged: it keeps its route, and a second copy takes a better one (journal/hedging.md).
 func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
+	if egress.successor != 0 {
+		w.sendSuccessorCopy(egress, packet)
+	}
 	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && !only.Join(egress.site).NeedsHedge() {
 		return w.sendProbedCopy(egress, only, packet.copyNumber, packet)
 	}
@@ -64,6 +67,14 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 	w.tagCopies(packet, egress, second.egress)
 	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
 	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
+}
+
+// sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show.
+func (w *worker) sendSuccessorCopy(drained egressChoice, packet *classifiedPacket) {
+	if successor, ok := w.evaluateEgress(packet, drained.successor); ok && successor.routes != nil && packet.copyNumber == 0 {
+		w.tagCopies(packet, drained, successor)
+		w.sendCopy(successor, successor.routes.Routes[0].Copies[0].Segments, 1, packet)
+	}
 }
 
 // tagCopies must run for each further copy of packet before any copy leaves.

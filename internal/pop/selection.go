@@ -26,6 +26,8 @@ type egressChoice struct {
 	// site grades the egress's link to the destination site, and rank the whole way there.
 	site failover.Grade
 	rank health.Reason
+	// successor is a PoP of the site that will replace this drained one once a probe confirms it, or 0.
+	successor wire.PoPID
 	// connectedAt is the start of the session with the egress that site refers to.
 	connectedAt time.Duration
 }
@@ -39,6 +41,7 @@ func (e egressChoice) isWorking() bool {
 func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	const maxScore = 2*int(health.NoFault) + 1
 	bestScore, bestDrainVersion := -1, uint64(0)
+	var unconfirmed wire.PoPID
 	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
 		candidate, ok := w.evaluateEgress(packet, id)
 		if !ok {
@@ -48,6 +51,8 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 		if w.config.isPoPDrained(id) {
 			// A drain must not wait for the other PoP's hold-down.
 			score = 2 * int(min(candidate.rank, health.HeldDown))
+		} else if health.Unresponsive < candidate.rank && candidate.rank <= health.Unconfirmed {
+			unconfirmed = id
 		}
 		if drainVersion := w.config.getDrainVersion(id); score > bestScore || score == bestScore && drainVersion > bestDrainVersion {
 			best, bestScore, bestDrainVersion = candidate, score, drainVersion
@@ -55,6 +60,9 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 		if score == maxScore {
 			break
 		}
+	}
+	if best.aggregate != nil && w.config.isPoPDrained(best.aggregate.egress.id) {
+		best.successor = unconfirmed
 	}
 	return best, bestScore >= 0
 }

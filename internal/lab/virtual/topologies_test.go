@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ippacket"
@@ -129,5 +130,25 @@ func TestEdgeStaysAtTheLastRunningPoP(t *testing.T) {
 			b.pops[lhr].stop()
 			b.pops[sin].stop()
 		}))
+	})
+}
+
+func TestRollingRestartOfBothPoPsLosesNoFirstPacket(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 3005, popCount: 3}, func(b *backbone) {
+		b.assignSitePoPs([][]int{{iad, lhr}, {sin}})
+		for _, kind := range []trafficKind{voice, large} {
+			b.setDrained(lhr, true)
+			require.True(b.t, b.waitUntilSafeToStop(lhr))
+			newPoPFailure(lhr)(b)()
+			b.setDrained(lhr, false)
+			b.setDrained(iad, true)
+			require.True(b.t, b.waitUntilSafeToStop(iad))
+			restart := newPoPFailure(iad)(b)
+			assert.Zero(b.t, b.countLostQueries(kind.dscp, 1, 0), "lost queries with DSCP %d", kind.dscp)
+			restart()
+			b.setDrained(iad, false)
+			time.Sleep(time.Minute)
+		}
 	})
 }
