@@ -82,8 +82,7 @@ func (c *coalescer) flushBatches() {
 	c.batchCount = 0
 }
 
-// appendSegment merges packet into the batch if segmenting the result gives packet back,
-// apart from a meaningless IPv4 ID.
+// appendSegment merges packet into the batch if segmenting the result gives packet back.
 func (t *batch) appendSegment(packet []byte) bool {
 	merged, payload := t.frame[frameHeaderSize:], packet[t.headerSize:]
 	if t.isComplete || len(payload) == 0 || len(payload) > t.segmentSize || len(t.frame)+len(payload) > maxFrameSize ||
@@ -107,12 +106,9 @@ func (t *batch) continuesIPHeader(merged, packet []byte) bool {
 	if t.flow.Source.Is6() { // traffic class and flow label; next header and hop limit
 		return t.flow.TransportOffset == ippacket.IPv6HeaderSize && [4]byte(merged) == [4]byte(packet) && [2]byte(merged[6:]) == [2]byte(packet[6:])
 	}
-	// The ID of a packet that must not be fragmented has no meaning (RFC 6864). Unconnected UDP
-	// sockets share one counter, so requiring consecutive IDs would keep their packets apart.
-	const dontFragment = 0x40
 	idStep := binary.BigEndian.Uint16(packet[ipv4IDOffset:]) - binary.BigEndian.Uint16(merged[ipv4IDOffset:])
 	return t.flow.TransportOffset == ippacket.IPv4HeaderSize && merged[1] == packet[1] && [4]byte(merged[6:]) == [4]byte(packet[6:]) &&
-		(packet[6]&dontFragment != 0 || int(idStep) == t.segmentCount)
+		int(idStep) == t.segmentCount
 }
 
 func (t *batch) continuesTransportHeader(merged, packet []byte) bool {

@@ -34,6 +34,8 @@ type deviceQueue struct {
 	coalescer  coalescer
 	writeFrame []byte
 	writeErr   error
+	// segments holds the packets of a merged frame that the kernel has rejected.
+	segments packetBatch
 
 	// The callbacks are bound once, so that using them does not allocate.
 	readCallback  func(fd uintptr) bool
@@ -110,7 +112,21 @@ func (q *deviceQueue) emitFrame(frame []byte) {
 }
 
 func (q *deviceQueue) writePendingFrame(fd uintptr) {
-	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&q.writeFrame[0])), uintptr(len(q.writeFrame))); errno != 0 {
-		q.writeErr = cmp.Or(q.writeErr, error(errno))
+	err, header := writeFrame(fd, q.writeFrame), getFrameHeader(q.writeFrame)
+	if err != nil && header.gsoType != unix.VIRTIO_NET_HDR_GSO_NONE {
+		q.segments.reset()
+		q.segments.appendFrame(q.writeFrame)
+		err, *header = nil, frameHeader{}
+		for _, packet := range q.segments.packets {
+			err = cmp.Or(err, writeFrame(fd, append(q.writeFrame[:frameHeaderSize], packet...)))
+		}
 	}
+	q.writeErr = cmp.Or(q.writeErr, err)
+}
+
+func writeFrame(fd uintptr, frame []byte) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame))); errno != 0 {
+		return errno
+	}
+	return nil
 }

@@ -107,8 +107,19 @@ func (b *packetBatch) appendSegments(packet []byte, segmentSize int) {
 			}
 		}
 		resizePacket(segment, &flow, checksumOffset)
+		if hasIPOptions(&flow) { // The pseudo-header may have the last address of a source route, so the sender's sum applies.
+			var sizes [4]byte
+			binary.BigEndian.PutUint16(sizes[:], ^uint16(len(packet)-transportOffset))
+			binary.BigEndian.PutUint16(sizes[2:], uint16(len(transport)))
+			binary.BigEndian.PutUint16(transport[checksumOffset:], ippacket.Sum(sizes[:], binary.BigEndian.Uint16(packet[transportOffset+checksumOffset:])))
+		}
 		completeChecksum(transport, checksumOffset)
 	}
+}
+
+// hasIPOptions is also true for IPv6 extension headers.
+func hasIPOptions(flow *ippacket.Flow) bool {
+	return flow.TransportOffset > ippacket.IPv6HeaderSize || flow.Source.Is4() && flow.TransportOffset > ippacket.IPv4HeaderSize
 }
 
 // getTransportLayout returns the size of all headers of a TCP or UDP packet, and the offset of the

@@ -106,15 +106,10 @@ func TestSegmentationUndoesCoalescing(t *testing.T) {
 	}
 }
 
-// groupByFlow also clears the IPv4 ID of intact packets with DF, which merging may change.
 func groupByFlow(packets [][]byte) map[ippacket.Flow][][]byte {
 	groups := map[ippacket.Flow][][]byte{}
 	for _, packet := range packets {
 		if flow := new(ippacket.Flow); ippacket.Parse(packet, flow) {
-			if flow.Source.Is4() && packet[6]&0x40 != 0 && ippacket.Sum(packet[:ippacket.IPv4HeaderSize], 0) == 0xffff {
-				clear(packet[ipv4IDOffset:][:2])
-				ippacket.SetSize(packet)
-			}
 			flow.DSCP = 0
 			groups[*flow] = append(groups[*flow], packet)
 		}
