@@ -90,11 +90,12 @@ func (i *assignmentInstaller) installAssignments(ctx context.Context) {
 func buildRouting(config *nodeconfig.Edge, assignment *vasterlinev1.Assignment, known *knownPrefixes) (*hostroute.Config, error) {
 	sitePrefixes, siteErr := parsePrefixes(assignment.Prefixes)
 	remotePrefixes, remoteErr := parsePrefixes(assignment.Routes)
+	backupPrefixes, backupErr := parsePrefixes(assignment.BackupPrefixes)
 	known.addPrefixes(slices.Concat(sitePrefixes, remotePrefixes)...)
 	routing := &hostroute.Config{
 		DeviceName: config.TUN.Name, Addresses: config.TUN.Addresses, LANRoutes: config.LANRoutes,
 		SitePrefixes: sitePrefixes, RemotePrefixes: remotePrefixes, KnownPrefixes: slices.Collect(maps.Keys(known.prefixes)),
-		UnstoredPrefixes: known.unstored,
+		BackupPrefixes: backupPrefixes, UnstoredPrefixes: known.unstored,
 	}
 	if config.TUN.NetworkNamespace == "" { // Otherwise the uplinks are in another namespace.
 		routing.PoPAddresses = listPoPAddresses(assignment)
@@ -107,7 +108,7 @@ func buildRouting(config *nodeconfig.Edge, assignment *vasterlinev1.Assignment, 
 			}
 		}
 	}
-	return routing, errors.Join(siteErr, remoteErr)
+	return routing, errors.Join(siteErr, remoteErr, backupErr)
 }
 
 func parsePrefixes(texts []string) (prefixes []netip.Prefix, lastErr error) {

@@ -110,6 +110,7 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		if err != nil {
 			return err
 		}
+		watcher := newNamespaceWatcher(config)
 		reconciler, known, err := openRouting(config, assignment)
 		if reconciler != nil {
 			defer reconciler.Close()
@@ -143,10 +144,10 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 			return err
 		}
 		p.registry.MustRegister(forwarder)
-		routed := routedEdge{forwarder, reconciler}
+		routed := routedEdge{forwarder, reconciler, watcher}
 		followElection := func(context.Context) {}
 		if config.VirtualAddress.IsValid() {
-			if followElection, err = hostroute.WatchAddress(config.TUN.NetworkNamespace, config.TUN.Name, config.VirtualAddress, forwarder.SetElected); err != nil {
+			if followElection, err = hostroute.WatchAddress(config.TUN.NetworkNamespace, config.TUN.Name, config.VirtualAddress, forwarder.SetElection); err != nil {
 				return err
 			}
 		}
@@ -156,11 +157,18 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 			forwarder.HandOver(runCtx)
 			stop()
 		})()
-		return p.runNode(runCtx, routed, installer.installAssignments, followElection,
+		var namespaceErr error
+		err = p.runNode(runCtx, routed, installer.installAssignments, followElection,
+			func(ctx context.Context) {
+				if namespaceErr = watcher.waitForReplacement(ctx); namespaceErr != nil {
+					stop()
+				}
+			},
 			func(ctx context.Context) { reconciler.Run(ctx, p.logger) },
 			func(ctx context.Context) {
 				p.serveStatus(ctx, func() EdgeStatus { return routed.getStatus(config.Uplinks) })
 			})
+		return errors.Join(err, namespaceErr)
 	})
 }
 
@@ -168,9 +176,14 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 type routedEdge struct {
 	*edge.Node
 	reconciler *hostroute.Reconciler
+	watcher    namespaceWatcher
 }
 
-func (e routedEdge) IsReady() bool { return e.Node.IsReady() && e.reconciler.GetError() == nil }
+func (e routedEdge) getRoutingError() error {
+	return errors.Join(e.watcher.checkPath(), e.reconciler.GetError())
+}
+
+func (e routedEdge) IsReady() bool { return e.Node.IsReady() && e.getRoutingError() == nil }
 
 func listUplinks(config *nodeconfig.Edge) (uplinks []edge.Uplink) {
 	if len(config.Uplinks) == 0 {

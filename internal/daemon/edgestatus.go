@@ -40,7 +40,7 @@ func (e routedEdge) getStatus(uplinks []nodeconfig.Uplink) EdgeStatus {
 	if err := e.GetAssignmentError(); err != nil {
 		status.AssignmentError = err.Error()
 	}
-	if err := e.reconciler.GetError(); err != nil {
+	if err := e.getRoutingError(); err != nil {
 		status.RoutingError = err.Error()
 	}
 	interfaces, _ := net.Interfaces() // Without them, the cause is only less specific.

@@ -58,7 +58,7 @@ func (r *receiver) requestChunks() time.Duration {
 		}
 		if chunks, isDue := state.chunks.TakeRequest(r.Now()); isDue {
 			request := wire.AssignmentRequest{WithRoutes: r.node.options.FetchRoutes, Base: wire.NewConfigVersion(state.base), ChunkRequest: chunks}
-			r.SendControl(source.getPeer(), wire.RecordMessage, wire.AppendMessage(nil, request))
+			r.SendControl(source.getPeer(), wire.RecordMessage, append(wire.AppendMessage(nil, request), wire.WithBackupPrefixes))
 		}
 		next = min(next, state.chunks.GetNextRequestTime())
 	}
@@ -159,9 +159,5 @@ func (r *receiver) acceptAssignment(assignment *vasterlinev1.Assignment) {
 	}
 	r.isConfirmed = true
 	r.applyAssignment(assignment)
-	select {
-	case <-r.node.assignments:
-	default:
-	}
-	r.node.assignments <- assignment
+	r.publishAssignment()
 }

@@ -35,6 +35,8 @@ type receiver struct {
 	moveEndsAt time.Duration
 	// pops holds the assigned PoPs, primary first, and then those that are being retired.
 	pops []*popLink
+	// formerPoPs are the PoPs that are being retired.
+	formerPoPs []*vasterlinev1.PopEndpoint
 	// unconfirmed is the PoP that becomes active at its next answer, or nil.
 	unconfirmed *popLink
 	portTimers  [wire.MaxUplinks]portTimer

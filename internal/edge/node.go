@@ -7,10 +7,11 @@ import (
 	"crypto/ecdh"
 	"fmt"
 	"log/slog"
-	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/gaissmai/bart"
 	"golang.org/x/sync/errgroup"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -38,7 +39,7 @@ type Options struct {
 	// Uplinks defaults to one zero Uplink.
 	Uplinks []Uplink
 	// ChangesPorts lets a link that stays down change its source port. Listen then gets each uplink
-	// twice, and its Conn must be a udpio.Rebinder.
+	// several times, and its Conn must be a udpio.Rebinder.
 	ChangesPorts bool
 	// HasElection means that Node.SetElected decides which of the site's edges is active.
 	HasElection bool
@@ -70,7 +71,9 @@ type Node struct {
 	treatments      treatmentTable
 	role            roleState
 	assignmentError atomic.Pointer[error]
-	sitePrefixes    atomic.Pointer[[]netip.Prefix]
+	sitePrefixes    atomic.Pointer[bart.Table[bool]]
+	// isStranded means that only former PoPs are left, to which other sites no longer send.
+	isStranded atomic.Bool
 	// pendingError is an ICMP error for the receiving worker to write to the TUN device.
 	pendingError atomic.Pointer[[]byte]
 	// assignments holds the latest assignment that OnAssignment has not seen.
@@ -104,6 +107,7 @@ func New(options Options) (*Node, error) {
 	}
 	inbound := &receiver{node: node, queue: options.Queues[0], quarantine: quarantine{endsAt: link.Never}}
 	inbound.Worker = node.mesh.AddWorker(inbound)
+	inbound.applyAssignment(&vasterlinev1.Assignment{Pops: options.Assignment.GetFormerPops()})
 	inbound.applyAssignment(options.Assignment)
 	for _, queue := range options.Queues {
 		node.senders = append(node.senders, &sender{Worker: node.mesh.AddWorker(nil), node: node, queue: queue})
@@ -117,6 +121,13 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.mesh.Run(ctx) })
 	for _, outbound := range n.senders {
 		group.Go(outbound.run)
+	}
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	for index, uplink := range n.options.Uplinks {
+		if uplink.IsMetered && uplink.Interface != "" {
+			watchers.Go(func() { n.watchInterface(ctx, index) })
+		}
 	}
 	for ctx.Err() == nil {
 		select {
@@ -136,5 +147,5 @@ func (n *Node) Run(ctx context.Context) error {
 // IsReady reports whether the edge has a working session with a PoP that is ready.
 func (n *Node) IsReady() bool {
 	active := n.active.Load()
-	return !n.role.isStopping.Load() && active != nil && active.isReady.Load() && active.getPeer().Selection().State() > health.Down
+	return !n.role.isStopping.Load() && !n.isStranded.Load() && active != nil && active.isReady.Load() && active.getPeer().Selection().State() > health.Down
 }

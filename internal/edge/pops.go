@@ -51,7 +51,8 @@ type popLink struct {
 	// pendingReportCount is how often workingUplinks has yet to be sent to the PoP.
 	pendingReportCount int
 	needsMeteredUplink bool
-	usesSpareSocket    [wire.MaxUplinks]bool
+	// socketNumbers says which socket of each uplink the link uses.
+	socketNumbers [wire.MaxUplinks]int
 }
 
 // getPeer returns the peer on the best uplink.
@@ -88,7 +89,7 @@ func (p *popLink) outranks(other *popLink) bool {
 // standby whose PoP restarted since the last probe looks healthy, but its session is gone.
 func (r *receiver) confirmSwitch(best *popLink) *popLink {
 	active := r.node.active.Load()
-	if active == best || !slices.Contains(r.pops, active) || best.statusAt == r.Now() || active.getPeer().Selection().State() <= health.Lossy {
+	if active == best || best == nil || !slices.Contains(r.pops, active) || best.statusAt == r.Now() || active.getPeer().Selection().State() <= health.Lossy {
 		r.unconfirmed = nil
 		return best
 	}
@@ -152,7 +153,8 @@ func (r *receiver) updateProfiles(active *popLink) {
 // applyAssignment connects to the assigned PoPs. It keeps the previous ones for a while, because
 // ingress PoPs deliver through them until they know that the new sessions exist.
 func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
-	r.node.setSitePrefixes(assignment.GetPrefixes())
+	r.node.setSitePrefixes(assignment)
+	defer r.updateFormerPoPs(slices.Concat(r.assignment.GetPops(), r.formerPoPs))
 	previous := r.pops
 	if pops := assignment.GetPops(); len(previous) > 0 && len(pops) > 0 && pops[0].GetId() != previous[0].id {
 		r.moveEndsAt = r.Now() + wire.MoveOverlap
@@ -175,10 +177,15 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 
 // retirePoPs removes the PoPs whose time is over, and returns when the next one's is.
 func (r *receiver) retirePoPs() time.Duration {
-	next, previousCount := link.Never, len(r.pops)
+	next, previousCount, isStranded := link.Never, len(r.pops), false
+	keepsFormerPoPs := len(r.formerPoPs) > 0 && !r.hasWorkingAssignedPoP()
 	r.pops = slices.DeleteFunc(r.pops, func(current *popLink) bool {
 		if r.Now() < current.retireAt {
 			next = min(next, current.retireAt)
+			return false
+		}
+		if keepsFormerPoPs && current.retireAt != 0 {
+			isStranded = true
 			return false
 		}
 		for _, peer := range current.peers.ListPeers() {
@@ -186,7 +193,12 @@ func (r *receiver) retirePoPs() time.Duration {
 		}
 		return true
 	})
+	if isStranded != r.node.isStranded.Load() {
+		r.node.isStranded.Store(isStranded)
+	}
 	if len(r.pops) != previousCount {
+		r.updateFormerPoPs(r.formerPoPs)
+		r.publishAssignment()
 		r.node.publishedPoPs.Store(new(slices.Clone(r.pops)))
 		r.selectPoP()
 	}

@@ -1,9 +1,13 @@
 package edge
 
 import (
+	"context"
+	"net"
 	"net/netip"
 	"slices"
+	"time"
 
+	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
@@ -19,10 +23,13 @@ type Uplink struct {
 	UploadMbps, DownloadMbps float64
 }
 
-// listSockets adds a spare socket for each uplink, so that one link can change its port while the others keep theirs.
+// socketsPerUplink gives a site with two PoPs of two members a socket for each link.
+const socketsPerUplink = 4
+
+// listSockets adds spare sockets for each uplink, so that one link can change its port while the others keep theirs.
 func (o *Options) listSockets() []Uplink {
 	sockets := slices.Clone(o.Uplinks)
-	for _, spare := range o.Uplinks {
+	for _, spare := range slices.Repeat(o.Uplinks, socketsPerUplink-1) {
 		if spare.Address = netip.AddrPortFrom(spare.Address.Addr(), 0); o.ChangesPorts {
 			sockets = append(sockets, spare)
 		}
@@ -32,7 +39,7 @@ func (o *Options) listSockets() []Uplink {
 
 // listenOnUplinks returns one Conn, whose address indexes are those of uplinks.
 func listenOnUplinks(listen udpio.ListenFunc, uplinks []Uplink, options udpio.Options) (udpio.Conn, error) {
-	options.WorkerCount, options.AllowsMissing = 1, true
+	options.WorkerCount, options.AllowsMissing, options.IsClient = 1, true, true
 	for _, uplink := range uplinks {
 		options.Addresses, options.Interfaces = append(options.Addresses, uplink.Address), append(options.Interfaces, uplink.Interface)
 	}
@@ -41,4 +48,24 @@ func listenOnUplinks(listen udpio.ListenFunc, uplinks []Uplink, options udpio.Op
 		return nil, err
 	}
 	return conns[0], nil
+}
+
+// watchInterface checks the links of an uplink when its interface is recreated. A metered uplink is probed too
+// seldom to notice that its socket is bound to the previous one.
+func (n *Node) watchInterface(ctx context.Context, uplinkIndex int) {
+	const pollInterval = time.Second
+	findIndex := func() int {
+		if found, err := net.InterfaceByName(n.options.Uplinks[uplinkIndex].Interface); err == nil {
+			return found.Index
+		}
+		return 0
+	}
+	for previous := findIndex(); ctxtime.Sleep(ctx, pollInterval) == nil; {
+		if index := findIndex(); index != previous {
+			previous = index
+			for _, current := range *n.publishedPoPs.Load() {
+				current.peers.CheckUplinks(1 << uplinkIndex)
+			}
+		}
+	}
 }

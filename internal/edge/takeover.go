@@ -28,6 +28,7 @@ const (
 type roleState struct {
 	isElected, isStopping  atomic.Bool
 	isActive, hasSuccessor atomic.Bool
+	isTentative            atomic.Bool
 	quarantineEndsAt       atomic.Int64
 }
 
@@ -41,7 +42,12 @@ type takeover struct {
 }
 
 // SetElected says whether the host holds the site's virtual address. It needs Options.HasElection.
-func (n *Node) SetElected(isElected bool) {
+func (n *Node) SetElected(isElected bool) { n.SetElection(isElected, false) }
+
+// SetElection is SetElected for a host that may only have failed to hear the other. With isTentative, the edge
+// takes over only from one that is no longer elected or reachable.
+func (n *Node) SetElection(isElected, isTentative bool) {
+	n.role.isTentative.Store(isTentative)
 	n.role.isElected.Store(isElected)
 	n.conn.Wake()
 }
@@ -88,7 +94,7 @@ func (p *popLink) hasCurrentView() bool { return p.statusAt != 0 && p.workingUpl
 func (r *receiver) updateTakeover() time.Duration {
 	state := &r.takeover
 	if role := r.node.getRole(); role != state.role {
-		state.role, state.isNewlyElected = role, role == wire.EdgeElected
+		state.role, state.isNewlyElected = role, role == wire.EdgeElected && !r.node.role.isTentative.Load()
 	} else if r.Now() < state.updateAt {
 		return state.updateAt
 	}

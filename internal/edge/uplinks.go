@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -86,32 +87,34 @@ func (r *receiver) changePort(uplinkIndex uint8) {
 	if !ok || !r.node.options.ChangesPorts {
 		return
 	}
-	isInUse := map[bool]bool{} // by whether it is the spare socket
+	var isInUse [socketsPerUplink]bool
 	for _, current := range r.pops {
 		if current.workingUplinks.Contains(uplinkIndex) {
-			isInUse[current.usesSpareSocket[uplinkIndex]] = true
+			isInUse[current.socketNumbers[uplinkIndex]] = true
 		}
 	}
-	isSpare := isInUse[false]
-	if isSpare && (isInUse[true] || r.node.options.Uplinks[uplinkIndex].Address.Port() != 0) {
+	number := slices.Index(isInUse[:], false)
+	if active := r.node.active.Load(); number < 0 && active != nil { // Some standby links must change their port too.
+		number = (active.socketNumbers[uplinkIndex] + 1) % socketsPerUplink
+	}
+	if number < 0 || number > 0 && r.node.options.Uplinks[uplinkIndex].Address.Port() != 0 {
 		return
 	}
-	if conn.Rebind(r.node.getSocketIndex(uplinkIndex, isSpare)) != nil {
+	if conn.Rebind(r.node.getSocketIndex(uplinkIndex, number)) != nil {
 		return // The status shows the error.
 	}
 	for _, current := range r.pops {
 		if !current.workingUplinks.Contains(uplinkIndex) {
-			current.usesSpareSocket[uplinkIndex] = isSpare
+			current.socketNumbers[uplinkIndex] = number
 			r.configurePeers(current)
+		} else if current.socketNumbers[uplinkIndex] == number {
+			current.peers.CheckUplinks(1 << uplinkIndex)
 		}
 	}
 }
 
-func (n *Node) getSocketIndex(uplinkIndex uint8, isSpare bool) int {
-	if isSpare {
-		return len(n.options.Uplinks) + int(uplinkIndex)
-	}
-	return int(uplinkIndex)
+func (n *Node) getSocketIndex(uplinkIndex uint8, socketNumber int) int {
+	return socketNumber*len(n.options.Uplinks) + int(uplinkIndex)
 }
 
 func (r *receiver) logDownLinks(uplinkIndex uint8) {
@@ -132,7 +135,7 @@ func (r *receiver) configurePeers(current *popLink) {
 		declared := r.node.options.Uplinks[uplink.Index]
 		config.SendKbps, config.ReceiveKbps = uint32(1e3*declared.UploadMbps), uint32(1e3*declared.DownloadMbps)
 		for provider := range config.Addresses {
-			config.Addresses[provider].LocalIndex = r.node.getSocketIndex(uplink.Index, current.usesSpareSocket[uplink.Index])
+			config.Addresses[provider].LocalIndex = r.node.getSocketIndex(uplink.Index, current.socketNumbers[uplink.Index])
 		}
 		if uplink.IsMetered && !current.needsMeteredUplink {
 			config.Profile.ProbeInterval = wire.MeteredProbeInterval * time.Duration(config.Providers.Len())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/udpio"
@@ -245,6 +246,9 @@ func (p *Peer) recordRun(now time.Duration, run *receiveRun) time.Duration {
 		arrival = wire.AnyProvider
 	} else {
 		p.lastHeardAt = now
+		if p.role == RoleSite && p.Selection().State() == health.Down { // The edge may have missed a change of the providers.
+			p.link.AddDrainedPath(arrival)
+		}
 		if p.role == RoleSite && run.reception.MissingCount >= 0 && p.followAddress(arrival, run.source) {
 			p.link.CheckPaths()
 			pollAt = now

@@ -27,8 +27,8 @@ type encodedAssignment struct {
 }
 
 type assignmentKey struct {
-	base, version wire.ConfigVersion
-	withRoutes    bool
+	base, version                  wire.ConfigVersion
+	withRoutes, withBackupPrefixes bool
 }
 
 // assignmentCache holds the document that one edge is fetching.
@@ -39,14 +39,14 @@ type assignmentCache struct {
 
 // handleAssignmentRequest builds documents off the worker, because a tenant can have millions of prefixes.
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
-	request, _, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
+	request, options, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
 	config := w.config
 	site, edge := config.policy.Site(attached.id), attached.edges.findEdge(peer)
 	if !ok || site == nil || edge == nil {
 		return drop.Malformed
 	}
 	version := wire.ConfigVersion{Generation: uint8(config.generation), Revision: config.revision}
-	cache, key := &attached.assignments[edge.index], assignmentKey{request.Base, version, request.WithRoutes}
+	cache, key := &attached.assignments[edge.index], assignmentKey{request.Base, version, request.WithRoutes, len(options) > 0 && options[0]&wire.WithBackupPrefixes != 0}
 	if document := cache.document.Load(); document != nil && (document.ID == request.Document || document.assignmentKey == key) {
 		w.sendAssignmentChunks(peer, document, request.ChunkRequest)
 	} else if !cache.isBuilding.Swap(true) {
@@ -55,6 +55,9 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 			defer cache.isBuilding.Store(false)
 			update := config.buildAssignmentUpdate(site, request)
 			update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
+			if key.withBackupPrefixes {
+				update.Assignment.BackupPrefixes = formatPrefixes(site.BackupPrefixes)
+			}
 			data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
 			document := &encodedAssignment{transfer.NewDocument(data), key}
 			cache.document.Store(document)
@@ -75,7 +78,7 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 		Generation: s.generation,
 		Revision:   s.revision,
 		SiteId:     uint32(site.ID),
-		Prefixes:   appendPrefixes(nil, slices.Concat(site.Prefixes, site.BackupPrefixes)),
+		Prefixes:   formatPrefixes(slices.Concat(site.Prefixes, site.BackupPrefixes)),
 	}
 	for _, id := range site.PoPs {
 		if entry := s.findPoP(id); entry != nil {
@@ -87,7 +90,7 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 	case !request.WithRoutes:
 	case request.Base != wire.ConfigVersion{}:
 		added, withdrawn := s.policy.ListPrefixChanges(site.Tenant, request.Base.Revision)
-		update.IsDelta, assignment.Routes, update.WithdrawnRoutes = true, appendPrefixes(nil, added), appendPrefixes(nil, withdrawn)
+		update.IsDelta, assignment.Routes, update.WithdrawnRoutes = true, formatPrefixes(added), formatPrefixes(withdrawn)
 	default:
 		isBackup := map[netip.Prefix]bool{}
 		for _, prefix := range site.BackupPrefixes {
@@ -104,7 +107,7 @@ func (s *snapshot) buildAssignmentUpdate(site *policy.Site, request wire.Assignm
 	return update
 }
 
-func appendPrefixes(texts []string, prefixes []netip.Prefix) []string {
+func formatPrefixes(prefixes []netip.Prefix) (texts []string) {
 	for _, prefix := range prefixes {
 		texts = append(texts, prefix.String())
 	}

@@ -78,7 +78,7 @@ func (g *socketGroup) bindAddress(addressIndex int) error {
 	}
 	// A socket on an ephemeral port starts its exchanges, so it follows the routing table.
 	var cache *sourceCache
-	if address.Addr().IsUnspecified() && address.Port() != 0 {
+	if address.Addr().IsUnspecified() && address.Port() != 0 && !g.options.IsClient {
 		cache = new(sourceCache)
 	}
 	options := mmsg.Options{Address: address, FreeBind: g.freeBind, Mark: g.options.Mark, Offload: !g.options.DisableOffload, PacketInfo: cache != nil, BufferSize: socketBufferSize}

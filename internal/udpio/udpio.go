@@ -87,6 +87,8 @@ type Options struct {
 	// AllowsMissing accepts an address or interface that does not exist yet, until Rebinder.Rebind.
 	// It needs one socket per address.
 	AllowsMissing bool
+	// IsClient means that the node starts every exchange, so the routing table selects the source address even on a fixed port.
+	IsClient bool
 	// WorkerCount is the number of Conns. Each sequence space of a session always reaches the same one.
 	WorkerCount int
 	// SeparateExpedited gives expedited sequence spaces their own receive buffers, so that overload does not

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,4 +50,21 @@ func TestRestartingEdgeReleasesNothingAndLeavesNothing(t *testing.T) {
 	assert.Equal(t, "3", s.edge.requireScript("ip rule | wc -l"))
 	_, err = os.Stat(filepath.Join(directory, "credentials"))
 	assert.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestEdgeGuardsRecreatedNamespaceAndExits(t *testing.T) {
+	c := startCluster(t)
+	h, path := c.addUnderlayHost("red-1"), filepath.Join(c.directory, "namespace")
+	createNamespace := func() host {
+		created := newHost(t)
+		require.NoError(t, os.Symlink(fmt.Sprintf("/proc/%d/ns/net", created.pid), path))
+		return created
+	}
+	createNamespace()
+	c.enrollNode(h, "edge", "red-1", "join --tun-namespace "+path+" "+c.requireCLI("token join site red-1"))
+	c.waitForEdgeStatus(h, "healthy")
+	require.NoError(t, os.Remove(path))
+	c.waitForEdgeStatus(h, "was deleted or replaced")
+	createNamespace().waitUntil(`ip route show table 7400 | grep -q "unreachable 10.2.0.0/24"`)
+	assert.EqualError(t, c.processes["red-1"].Wait(), "exit status 1")
 }

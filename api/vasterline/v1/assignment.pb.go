@@ -34,7 +34,11 @@ type Assignment struct {
 	// Prefixes of the tenant's other sites.
 	Routes []string `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Prefixes of this site.
-	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Those of `prefixes` that another site owns. A PoP sets it if the edge asks for it.
+	BackupPrefixes []string `protobuf:"bytes,7,rep,name=backup_prefixes,json=backupPrefixes,proto3" json:"backup_prefixes,omitempty"`
+	// The site's previous PoPs, until one of `pops` works. Only the edge sets it, in its own files.
+	FormerPops    []*PopEndpoint `protobuf:"bytes,8,rep,name=former_pops,json=formerPops,proto3" json:"former_pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +111,20 @@ func (x *Assignment) GetRoutes() []string {
 func (x *Assignment) GetPrefixes() []string {
 	if x != nil {
 		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Assignment) GetBackupPrefixes() []string {
+	if x != nil {
+		return x.BackupPrefixes
+	}
+	return nil
+}
+
+func (x *Assignment) GetFormerPops() []*PopEndpoint {
+	if x != nil {
+		return x.FormerPops
 	}
 	return nil
 }
@@ -333,7 +351,7 @@ var File_vasterline_v1_assignment_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_assignment_proto_rawDesc = "" +
 	"\n" +
-	"\x1evasterline/v1/assignment.proto\x12\rvasterline.v1\"\xc5\x01\n" +
+	"\x1evasterline/v1/assignment.proto\x12\rvasterline.v1\"\xab\x02\n" +
 	"\n" +
 	"Assignment\x12\x1e\n" +
 	"\n" +
@@ -343,7 +361,10 @@ const file_vasterline_v1_assignment_proto_rawDesc = "" +
 	"\asite_id\x18\x03 \x01(\rR\x06siteId\x12.\n" +
 	"\x04pops\x18\x04 \x03(\v2\x1a.vasterline.v1.PopEndpointR\x04pops\x12\x16\n" +
 	"\x06routes\x18\x05 \x03(\tR\x06routes\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xd6\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12'\n" +
+	"\x0fbackup_prefixes\x18\a \x03(\tR\x0ebackupPrefixes\x12;\n" +
+	"\vformer_pops\x18\b \x03(\v2\x1a.vasterline.v1.PopEndpointR\n" +
+	"formerPops\"\xd6\x01\n" +
 	"\vPopEndpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -385,13 +406,14 @@ var file_vasterline_v1_assignment_proto_goTypes = []any{
 }
 var file_vasterline_v1_assignment_proto_depIdxs = []int32{
 	1, // 0: vasterline.v1.Assignment.pops:type_name -> vasterline.v1.PopEndpoint
-	3, // 1: vasterline.v1.PopEndpoint.ports:type_name -> vasterline.v1.PortEndpoint
-	2, // 2: vasterline.v1.PopEndpoint.members:type_name -> vasterline.v1.MemberEndpoint
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 1: vasterline.v1.Assignment.former_pops:type_name -> vasterline.v1.PopEndpoint
+	3, // 2: vasterline.v1.PopEndpoint.ports:type_name -> vasterline.v1.PortEndpoint
+	2, // 3: vasterline.v1.PopEndpoint.members:type_name -> vasterline.v1.MemberEndpoint
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_v1_assignment_proto_init() }

@@ -5,8 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/edge"
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/tun"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // The rounds differ in their offset from the probe of the standby PoP, which would show the first change.
@@ -28,5 +33,98 @@ func TestEdgeLearnsFromItsOtherPoPThatAChangeWasUndone(t *testing.T) {
 			b.startPoP(primary)
 			time.Sleep(40 * time.Second)
 		}
+	})
+}
+
+// restartStoredEdge starts an edge from its last assignment, as the daemon does.
+func (b *backbone) restartStoredEdge(index int) {
+	process := b.sites[index]
+	process.stop()
+	process.queue = tun.NewMemoryQueue(func(packet []byte) { b.receivePacket(index, packet) })
+	var err error
+	process.node, err = edge.New(edge.Options{
+		PrivateKey: process.privateKey, Assignment: process.assignment.Load(), OnAssignment: process.assignment.Store,
+		Queues: []tun.Queue{process.queue}, Uplinks: b.listUplinks(index), Listen: b.network.memory.Listen, Environment: b.newEnvironment(), Logger: logger,
+	})
+	require.NoError(b.t, err)
+	process.stop = b.startTask(process.node.Run)
+	time.Sleep(10 * time.Second)
+}
+
+// assignPoPs moves site 0, and returns after its former PoPs are due to be retired.
+func (b *backbone) assignPoPs(names ...string) {
+	b.sites[0].object.Pops = names
+	b.putObjects(v1.NewObject(b.sites[0].object))
+	time.Sleep(3 * wire.MoveOverlap)
+}
+
+func TestEdgeKeepsFormerPoPsUntilANewOneWorks(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 4}, func(b *backbone) {
+		site := b.sites[0]
+		b.assignPoPs(b.pops[0].object.GetName())
+		b.pops[1].stop()
+		b.assignPoPs(b.pops[1].object.GetName())
+		require.False(b.t, site.node.IsReady())
+		b.restartStoredEdge(0)
+		b.assignPoPs(b.pops[2].object.GetName())
+		require.True(b.t, site.node.IsReady())
+		require.Empty(b.t, site.assignment.Load().GetFormerPops())
+	})
+}
+
+func TestEdgeReturnsAfterItsOnlyProviderWasReplaced(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3}, func(b *backbone) {
+		stored := proto.CloneOf(b.sites[0].assignment.Load())
+		for _, endpoint := range stored.GetPops() {
+			endpoint.Ports = endpoint.GetPorts()[:1]
+			endpoint.Ports[0].ProviderId = wire.MaxProviders - 1
+		}
+		b.sites[0].assignment.Store(stored)
+		b.restartStoredEdge(0)
+		flows := []*flow{b.startFlow(voice, 0, 1), b.startFlow(voice, 1, 0)}
+		b.assertNoLoss(observeFlows(flows, 5*time.Second, func() {}))
+	})
+}
+
+func TestEdgeOutlivesRevocationOfItsOnlyPoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
+		b.assignPoPs("iad")
+		object := proto.CloneOf(b.pops[0].object)
+		for _, identity := range []**v1.Identity{&object.Identity, &object.Members[0].Identity} {
+			*identity = nil
+			b.putObjects(v1.NewObject(proto.CloneOf(object)))
+			time.Sleep(10 * time.Second)
+		}
+		require.Empty(b.t, b.sites[0].node.DescribeLinks())
+	})
+}
+
+func TestEdgeReturnsAfterAllItsPoPsGotNewKeys(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3}, func(b *backbone) {
+		b.assignPoPs(b.pops[0].object.GetName())
+		b.sites[0].stop()
+		b.pops[0].stop()
+		b.enrollMember(b.pops[0])
+		b.putObjects(v1.NewObject(b.pops[0].object))
+		b.startPoP(0)
+		time.Sleep(convergenceTime)
+		b.restartStoredEdge(0)
+		knownbug.ExpectFailure(b.t, "journal/bug-edge-stranded.md", knownbug.Deterministic, func(t require.TestingT) {
+			require.True(t, b.sites[0].node.IsReady())
+		})
+	})
+}
+
+func TestEdgeLearnsWhichPrefixesItBacksUp(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 2}, func(b *backbone) {
+		b.sites[0].object.BackupPrefixes = b.sites[1].object.GetPrefixes()
+		b.putObjects(v1.NewObject(b.sites[0].object))
+		time.Sleep(5 * time.Second)
+		require.Equal(b.t, b.sites[1].object.GetPrefixes(), b.sites[0].assignment.Load().GetBackupPrefixes())
 	})
 }

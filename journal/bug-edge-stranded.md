@@ -1,0 +1,17 @@
+# An edge lost its way to the backbone (partly open)
+
+- **Found by:** independent model testers of life cycles and of the operator's tools.
+- **Symptom:** after a move to PoPs that answered over 40 s later, or a rename of the only provider while the edge was off, only a new join
+  helped.
+- **Cause:** the edge dropped its former PoPs on a timer, and stored only the new ones. A PoP acknowledged nothing on a provider ID that it
+  no longer had.
+- **Fix:** former PoPs stay, also in the stored assignment, until an assigned one works. The edge is not ready while it has only those. A
+  PoP answers an edge whose link is down on any provider ID, as a drained path.
+- **Cost:** an edge that reaches no assigned PoP does not learn of the revocation of a former one.
+- **Tests:** `TestEdgeKeepsFormerPoPsUntilANewOneWorks`, `TestEdgeReturnsAfterItsOnlyProviderWasReplaced`.
+
+## Open
+
+If every PoP that an edge knows gets a new key or address, the edge must join again (`TestEdgeReturnsAfterAllItsPoPsGotNewKeys`, marked as
+expected to fail). Keeping spare PoPs for good was rejected on paper: the edge would trust keys whose revocation it cannot learn. A fix
+needs a request to the controller that the edge's key authenticates, which was not attempted.
