@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
 	"vasterline.dev/vasterline/internal/controller/apiserver"
 	"vasterline.dev/vasterline/internal/controller/history"
@@ -113,6 +114,9 @@ func (r *Replica) openStore() (*store.Store, error) {
 		GetPeerID:   func(connection net.Conn) uint64 { return transport.GetPeer(connection).NodeID },
 		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {
 			return r.endpoint.Dial(ctx, transport.ProtocolRaft, member.ID, member.Addresses)
+		},
+		IsCompatible: func(software *vasterlinev1.Software) bool {
+			return software.GetRulesVersion() >= r.machine.State().Inventory().GetRulesVersion()
 		},
 		OnLeadership:         r.runLeader,
 		HasAllHighWaterMarks: r.areAllPoPsConnected,

@@ -136,6 +136,10 @@ func (s *Store) promoteLearner() {
 		if peer := s.peers[member.ID]; !member.IsLearner || !peer.isIntact() || s.getMatchIndex(peer) < s.cluster.Membership.Index {
 			continue
 		}
+		// A learner acknowledges the state before it fails to apply it.
+		if s.options.IsCompatible != nil && !s.options.IsCompatible(s.peers[member.ID].software) {
+			continue
+		}
 		if p, err := s.cluster.Membership.buildChange(raftpb.ConfChangeAddNode, member); err == nil {
 			p.header = entryHeader{Kind: p.kind, Term: s.node.BasicStatus().GetTerm()}
 			s.sendMembershipChange(p)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
 func (c *testCluster) listUnreadyIDs(observer uint64) (ids []uint64) {
@@ -143,5 +145,21 @@ func TestLeaderThatCannotSendEntriesStepsDown(t *testing.T) {
 		c.waitForLeader(followers...)
 		c.writeValues(followers[0], "a")
 		c.requireValues(c.ids, "a")
+	})
+}
+
+func TestIncompatibleLearnerIsNotPromoted(t *testing.T) {
+	runCluster(t, clusterOptions{replicaCount: 1}, func(t *testing.T, c *testCluster) {
+		var isUpgraded atomic.Bool
+		leader := c.getReplica(1)
+		leader.postEvent(func() {
+			leader.options.IsCompatible = func(*vasterlinev1.Software) bool { return isUpgraded.Load() }
+		})
+		require.NoError(t, leader.AddMember(t.Context(), newTestMember(2)))
+		c.startReplicas(2)
+		isVoter := func() bool { return leader.getMembership().isVoter(2) }
+		require.Never(t, isVoter, 10*time.Second, tickInterval)
+		isUpgraded.Store(true)
+		c.waitUntil("the learner is promoted", isVoter)
 	})
 }

@@ -88,7 +88,7 @@ type HighWaterMark struct {
 // WriteID identifies a committed write, and with it all earlier ones.
 type WriteID entryID
 
-// Options configures a replica. IsRejection, Software, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
+// Options configures a replica. IsRejection, Software, IsCompatible, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
@@ -97,6 +97,8 @@ type Options struct {
 	IsRejection func(result any) bool
 	// Software is reported to the other replicas.
 	Software *vasterlinev1.Software
+	// IsCompatible reports whether a learner with this software, which may be nil, can apply the current state.
+	IsCompatible func(*vasterlinev1.Software) bool
 	// Addresses are this replica's current ones. Peers dial them when those of its Member do not answer.
 	Addresses []string
 	// Listener accepts connections from other replicas. Run closes it.
