@@ -37,8 +37,11 @@ func (s *session) sendUpdates(ctx context.Context) error {
 }
 
 func (s *session) sendPublication(latest *publication, confirmationID uint64) error {
-	if latest == nil || !s.isEnrolled.Load() {
-		return s.sendLeadership(store.Leadership{})
+	if !s.isEnrolled.Load() {
+		return nil
+	}
+	if latest == nil {
+		return errors.Join(s.sendLeadership(store.Leadership{}), s.sendReplicaHints())
 	}
 	err := s.sendLeadership(latest.leadership)
 	state := s.subscriber.Load()
@@ -102,11 +105,25 @@ func (s *session) sendRoutes(state *subscriber, table *route.Table) error {
 	return s.sendMessage(&controlv1.ControllerMessage{Routes: update})
 }
 
-func (s *session) sendReplicas(state *subscriber) error {
-	message := &controlv1.ControllerMessage{}
+func (s *session) listReplicas() (replicas []*controlv1.ReplicaEndpoint) {
 	for _, member := range s.options.Cluster.Members() {
-		message.Replicas = append(message.Replicas, &controlv1.ReplicaEndpoint{Id: member.ID, Addresses: member.Addresses})
+		replicas = append(replicas, &controlv1.ReplicaEndpoint{Id: member.ID, Addresses: member.Addresses})
 	}
+	return replicas
+}
+
+// sendReplicaHints lets a PoP find a leader that joined while the PoP was disconnected.
+func (s *session) sendReplicaHints() error {
+	message := &controlv1.ControllerMessage{Leadership: &controlv1.Leadership{}, ReplicaHints: s.listReplicas()}
+	if proto.Equal(message, s.sentHints) {
+		return nil
+	}
+	s.sentHints = message
+	return s.sendMessage(message)
+}
+
+func (s *session) sendReplicas(state *subscriber) error {
+	message := &controlv1.ControllerMessage{Replicas: s.listReplicas()}
 	if proto.Equal(message, state.replicas) {
 		return nil
 	}

@@ -69,6 +69,7 @@ type session struct {
 
 	// Only the sender uses these.
 	announced   store.Leadership
+	sentHints   *controlv1.ControllerMessage
 	certificate *x509.Certificate
 }
 
@@ -177,6 +178,9 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		}
 		if !s.isEnrolled.Load() {
 			continue
+		}
+		if s.getPublication() == nil {
+			s.wakeSender() // Nothing else tells a follower's sender that the members have changed.
 		}
 		if subscription := message.GetSubscription(); subscription != nil {
 			if err := s.handleSubscription(ctx, subscription); err != nil {

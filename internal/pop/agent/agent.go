@@ -56,6 +56,7 @@ type Agent struct {
 	storage *storage
 	// replicaUpdates carries each new member list to Run.
 	replicaUpdates     chan []*controlv1.ReplicaEndpoint
+	replicaHints       chan []*controlv1.ReplicaEndpoint
 	replicaCorrections chan replicaCorrection
 	// config is what the node has. It changes under mutex.
 	config atomic.Pointer[revision.Config]
@@ -85,6 +86,7 @@ func New(options Options) *Agent {
 	a := &Agent{options: options, storage: newStorage(options), replicaUpdates: make(chan []*controlv1.ReplicaEndpoint)}
 	a.confirmationRequests, a.receiptRequested = make(chan struct{}, 1), make(chan struct{})
 	a.replicaCorrections, a.supersededConfig = make(chan replicaCorrection), a.storage.loadSupersededConfig()
+	a.replicaHints = make(chan []*controlv1.ReplicaEndpoint)
 	a.config.Store(&revision.Config{})
 	if err := a.restoreState(); err != nil {
 		options.Logger.Warn("stored state is unusable; waiting for the controller", "error", err)
@@ -142,11 +144,22 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case replicas = <-a.replicaUpdates:
 			a.storage.storeReplicas(replicas)
+		case hints := <-a.replicaHints:
+			replicas = a.addUnknownReplicas(replicas, hints)
 		case correction := <-a.replicaCorrections:
 			replicas = correction.correctList(replicas)
 		case <-ctx.Done():
 		}
 	}
+}
+
+// addUnknownReplicas uses a follower's list only until a leader replaces the result.
+func (a *Agent) addUnknownReplicas(replicas, hints []*controlv1.ReplicaEndpoint) []*controlv1.ReplicaEndpoint {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Concat(replicas, slices.DeleteFunc(hints, func(hint *controlv1.ReplicaEndpoint) bool {
+		return a.leader != nil || slices.ContainsFunc(replicas, func(known *controlv1.ReplicaEndpoint) bool { return known.Id == hint.Id })
+	}))
 }
 
 // replicaCorrection reports that another replica of the cluster has a known one's address. A host that is

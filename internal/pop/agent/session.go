@@ -174,7 +174,7 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 	}
 	s.releaseLeader()
 	if message.Leadership.Term == 0 {
-		return sendValue(ctx, s.subscriptions, nil)
+		return errors.Join(sendValue(ctx, s.subscriptions, nil), sendValue(ctx, s.replicaHints, message.ReplicaHints))
 	}
 	subscription, err := s.followLeader(message.Leadership)
 	if err != nil {

@@ -391,8 +391,10 @@ type ControllerMessage struct {
 	Handshake []byte `protobuf:"bytes,22,opt,name=handshake,proto3" json:"handshake,omitempty"`
 	// Asks the PoP to send every replica its held_version now.
 	RequestsReceipt bool `protobuf:"varint,23,opt,name=requests_receipt,json=requestsReceipt,proto3" json:"requests_receipt,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The members according to a replica that does not lead, which may be outdated. An empty `leadership` accompanies them.
+	ReplicaHints  []*ReplicaEndpoint `protobuf:"bytes,30,rep,name=replica_hints,json=replicaHints,proto3" json:"replica_hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
@@ -514,6 +516,13 @@ func (x *ControllerMessage) GetRequestsReceipt() bool {
 		return x.RequestsReceipt
 	}
 	return false
+}
+
+func (x *ControllerMessage) GetReplicaHints() []*ReplicaEndpoint {
+	if x != nil {
+		return x.ReplicaHints
+	}
+	return nil
 }
 
 // ConfigQuery asks a PoP for the version and signature of its configuration.
@@ -1114,7 +1123,7 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12K\n" +
 	"\x0econfig_version\x18\x02 \x01(\v2$.vasterline.control.v1.ConfigVersionR\rconfigVersion\x12M\n" +
 	"\x10installed_routes\x18\x03 \x01(\v2\".vasterline.control.v1.RouteUpdateR\x0finstalledRoutes\x12L\n" +
-	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xf7\x05\n" +
+	"\x0fhigh_water_mark\x18\x04 \x01(\v2$.vasterline.control.v1.HighWaterMarkR\rhighWaterMark\"\xc4\x06\n" +
 	"\x11ControllerMessage\x12A\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2!.vasterline.control.v1.LeadershipR\n" +
@@ -1131,7 +1140,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\fconfig_query\x18\x14 \x01(\v2\".vasterline.control.v1.ConfigQueryR\vconfigQuery\x12'\n" +
 	"\x0fconfirmation_id\x18\x15 \x01(\x04R\x0econfirmationId\x12\x1c\n" +
 	"\thandshake\x18\x16 \x01(\fR\thandshake\x12)\n" +
-	"\x10requests_receipt\x18\x17 \x01(\bR\x0frequestsReceipt\"\xae\x01\n" +
+	"\x10requests_receipt\x18\x17 \x01(\bR\x0frequestsReceipt\x12K\n" +
+	"\rreplica_hints\x18\x1e \x03(\v2&.vasterline.control.v1.ReplicaEndpointR\freplicaHints\"\xae\x01\n" +
 	"\vConfigQuery\x12!\n" +
 	"\fwith_objects\x18\x01 \x01(\bR\vwithObjects\x12-\n" +
 	"\x12prefers_superseded\x18\x02 \x01(\bR\x11prefersSuperseded\x12M\n" +
@@ -1245,18 +1255,19 @@ var file_vasterline_control_v1_session_proto_depIdxs = []int32{
 	6,  // 18: vasterline.control.v1.ControllerMessage.trace:type_name -> vasterline.control.v1.TraceCommand
 	18, // 19: vasterline.control.v1.ControllerMessage.topology:type_name -> vasterline.v1.ConfigUpdate
 	5,  // 20: vasterline.control.v1.ControllerMessage.config_query:type_name -> vasterline.control.v1.ConfigQuery
-	9,  // 21: vasterline.control.v1.ConfigQuery.discard_version:type_name -> vasterline.control.v1.ConfigVersion
-	19, // 22: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
-	20, // 23: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
-	0,  // 24: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
-	9,  // 25: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
-	11, // 26: vasterline.control.v1.HighWaterMark.lineage:type_name -> vasterline.control.v1.Lineage
-	12, // 27: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 21: vasterline.control.v1.ControllerMessage.replica_hints:type_name -> vasterline.control.v1.ReplicaEndpoint
+	9,  // 22: vasterline.control.v1.ConfigQuery.discard_version:type_name -> vasterline.control.v1.ConfigVersion
+	19, // 23: vasterline.control.v1.TraceCommand.request:type_name -> vasterline.v1.TraceRequest
+	20, // 24: vasterline.control.v1.TraceResult.response:type_name -> vasterline.v1.TraceResponse
+	0,  // 25: vasterline.control.v1.TraceResult.ingress_role:type_name -> vasterline.control.v1.TraceResult.IngressRole
+	9,  // 26: vasterline.control.v1.HighWaterMark.config_version:type_name -> vasterline.control.v1.ConfigVersion
+	11, // 27: vasterline.control.v1.HighWaterMark.lineage:type_name -> vasterline.control.v1.Lineage
+	12, // 28: vasterline.control.v1.Enrollment.replicas:type_name -> vasterline.control.v1.ReplicaEndpoint
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_session_proto_init() }
