@@ -48,6 +48,12 @@ func (c *apiCall) listUnreadyReplicas(ctx context.Context) (names []string, err 
 
 func listReplicas(ctx context.Context, call *apiCall) error {
 	status, err := call.getClusterStatus(ctx)
+	if status.GetState() == "removed" { // It no longer hears the others. A read makes the client choose one of them.
+		if _, err := call.List(ctx, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindProvider}); err != nil {
+			return fmt.Errorf("the answering replica was removed, and no other serves: %w", err)
+		}
+		status, err = call.getClusterStatus(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/profile"
 )
 
 func TestStatusWaitsForAReplicaThatJustStopped(t *testing.T) {
@@ -15,4 +20,25 @@ func TestStatusWaitsForAReplicaThatJustStopped(t *testing.T) {
 	s.runWithInput(1, "", "status", "--wait", "--timeout", "3s")
 	restarted.Start()
 	assert.Regexp(t, `c2 +\d+ +(voter|leader) +(true|yes)`, s.runCommand("status", "--wait"))
+}
+
+func TestRemovedReplicaDoesNotListTheCluster(t *testing.T) {
+	s, cluster := startOperatorSession(t)
+	cluster.AddReplica()
+	require.NoError(t, profile.Write(s.profilePath, cluster.Profile))
+	s.runCommand("replica", "remove", "c0")
+	require.NoError(t, profile.Write(s.profilePath, cluster.Profile)) // c0 is its first endpoint.
+	assert.Regexp(t, `"replica": +"c1"`, s.runCommand("replica", "list", "-o", "json"))
+}
+
+func TestReplicaBehindNATInitializesWithTwoProviders(t *testing.T) {
+	directory := t.TempDir()
+	var output strings.Builder
+	code := Run([]string{
+		"controller", "init", "--name", "c0", "--address", "a=192.0.2.1:7400", "--address", "b=198.51.100.1:7400",
+		"--config", directory + "/controller.yaml", "--data-directory", directory + "/data", "--credentials-directory", directory + "/credentials",
+	}, strings.NewReader(""), &output, &output)
+	knownbug.ExpectFailure(t, "journal/bug-replica-behind-nat.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.Zero(t, code, &output)
+	})
 }
