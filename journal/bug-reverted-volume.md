@@ -10,7 +10,7 @@ In five cases, it did not come back even then. Each has a test in the store's `r
 | c1 lost power within 500 ms of the commit, before it had synced its commit index | Every batch is synced, also one with only a commit index | One more sync after a write that no other follows at once |
 | Over 256 elections had passed, so c1's log was not compared | The history has 16,384 | Up to 1 MB in each snapshot |
 | The state exceeded a command's 64 MiB | An adoption may have 341 MiB, which exceeds the state's limit | None |
-| c2 and c3 had rejected a command, which counted as a conflicting write | A summary names the last accepted write. A rejection still counts if it was loaded with a snapshot, or if a PoP names it after its log was discarded. | The adoption forgets that rejection's request ID |
+| c2 and c3 had rejected a command, which counted as a conflicting write | The leader names its last accepted write. A rejection still counts if it was loaded with a snapshot. | The adoption forgets that rejection's request ID |
 | The revert erased only elections, c2 and c3 accepted writes, and c1 won the next election. Nobody could then lead. | c1 votes for a shorter log whose owner has shown that it has every write of c1 | None |
 
 ## Open
@@ -31,3 +31,7 @@ needs a second round to a majority before each acknowledgement. That was not tri
 
 **A lost change of the replicas** (`TestLostMembershipChangeReturns`). An adoption is one ordinary entry, and Raft changes its
 members only one at a time. The cluster stays fenced, with both logs, until a restore from c1.
+
+**A rejected command, if c1 then wins an election** (`TestRejectedCommandCausesNoConflict`). c2 and c3 would have to discard that entry,
+and service stops until a restore from c1. Letting them discard it was tried and undone: an independent model tester showed that a PoP's
+high-water mark can name the entry, and then fenced a cluster that had every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`).

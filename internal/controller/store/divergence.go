@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -19,11 +20,15 @@ import (
 type logSummary struct {
 	Last      entryID `json:"last"`
 	LastWrite entryID `json:"last_write"`
+	// LastAcceptedWrite is zero while the machine is behind LastWrite.
+	LastAcceptedWrite entryID `json:"last_accepted_write,omitzero"`
 	// Notice is set by a leader for a diverged peer.
 	Notice *divergenceNotice `json:"notice,omitempty"`
 	// IncludedWrite answers a notice whose sender is the one that lacks writes: this log includes its last write.
 	IncludedWrite entryID `json:"included_write,omitzero"`
 }
+
+func (l *logSummary) getLastAcceptedWrite() entryID { return cmp.Or(l.LastAcceptedWrite, l.LastWrite) }
 
 // divergenceNotice has the leader's applied state, from which a diverged replica chooses the repair.
 type divergenceNotice struct {
@@ -57,7 +62,7 @@ func (s *Store) updateSummary(p *peer) {
 	committed := s.replayCluster(s.storedCommitIndex).History
 	summary := &logSummary{Last: committed.Last, LastWrite: committed.LastWrite}
 	if s.appliedIndex >= committed.LastWriteIndex {
-		summary.LastWrite = s.lastAcceptedWrite
+		summary.LastAcceptedWrite = s.lastAcceptedWrite
 	}
 	if committed.reflectsEntry(p.includedWrite) { // The log may have been discarded since.
 		summary.IncludedWrite = p.includedWrite
@@ -144,13 +149,13 @@ func (s *Store) tickDivergence() {
 	case other.History.containsEntry(own.History.Last):
 		// The notice concerns a log that was already discarded.
 	case other.Fence != nil && !other.History.reflectsEntry(own.History.Last) &&
-		own.History.reflectsEntry(leader.receivedSummary.LastWrite) && reflect.DeepEqual(own.Membership, other.Membership):
+		own.History.reflectsEntry(leader.receivedSummary.getLastAcceptedWrite()) && reflect.DeepEqual(own.Membership, other.Membership):
 		s.proposeAdoption(leader)
-	case other.History.reflectsEntry(s.lastAcceptedWrite) && s.isDiskIdle():
+	case other.History.reflectsEntry(own.History.LastWrite) && s.isDiskIdle(): // A PoP may name even a rejected command.
 		if err := s.discardLog(); err != nil {
 			s.stop(fmt.Errorf("discard diverged log %s: %w", s.disk.getLogPath(), err))
 		}
-	case !other.History.reflectsEntry(s.lastAcceptedWrite) && own.History.reflectsEntry(other.History.LastWrite):
+	case !other.History.reflectsEntry(own.History.LastWrite) && own.History.reflectsEntry(other.History.LastWrite):
 		leader.includedWrite = other.History.LastWrite
 		s.updateSummary(leader)
 	}

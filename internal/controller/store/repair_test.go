@@ -67,11 +67,20 @@ func TestStateLargerThanACommandIsAdopted(t *testing.T) {
 }
 
 func TestRejectedCommandCausesNoConflict(t *testing.T) {
-	runRollbackCases(t, clusterOptions{}, func(_ *testing.T, c *rolledBackCluster) {
+	runRollbackCases(t, clusterOptions{}, func(t *testing.T, c *rolledBackCluster) {
 		c.startReplicas(c.others...)
 		leader, _ := c.waitForLeader(c.others...)
 		c.writeValues(leader, rejectedCommand)
-		c.requireRepair()
+		if c.highWaterMark.Term < c.getReplica(leader).Status().Term {
+			c.requireRepair()
+			return
+		}
+		// The holder can win the next election, and the others would have to discard the rejection.
+		c.startReplicas(c.holder)
+		time.Sleep(15 * time.Second)
+		read := runRead(t.Context(), c.getReplica(leader))
+		require.True(t, read.err != nil || slices.Equal(c.expected, read.values), "read %v", read.values)
+		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Nondeterministic, func(t require.TestingT) { require.NoError(t, read.err) })
 	})
 }
 
@@ -128,4 +137,18 @@ func TestErasedElectionsWithoutWritesCauseNoConflict(t *testing.T) {
 			c.requireRepair()
 		})
 	}
+}
+
+func TestPoPThatNamesALostRejectionCausesNoFence(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		var highWaterMark HighWaterMark
+		c := cluster.loseChange(func(holder uint64) {
+			cluster.writeValues(holder, rejectedCommand)
+			time.Sleep(2 * retryInterval)
+			highWaterMark = cluster.buildHighWaterMark(holder)
+		})
+		c.expected = []string{"common"}
+		c.requireRepair()
+		require.NoError(t, c.getReplica(c.holder).CheckHighWaterMark(t.Context(), highWaterMark))
+	})
 }
