@@ -77,7 +77,11 @@ func GenerateKey() (key *ecdsa.PrivateKey, publicKeyDER []byte, err error) {
 }
 
 // Authority is the cluster's certificate authority. Every controller holds it.
-type Authority struct{ keyPair }
+type Authority struct {
+	keyPair
+	// holder is the controller that has loaded the authority, or nil.
+	holder *Credentials
+}
 
 type keyPair struct {
 	certificate *x509.Certificate
@@ -119,7 +123,7 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	certificate, err := x509.ParseCertificate(der)
-	return &Authority{keyPair{certificate, key}}, err
+	return &Authority{keyPair: keyPair{certificate, key}}, err
 }
 
 // ParseAuthority is the inverse of Certificate and MarshalKey.
@@ -128,7 +132,7 @@ func ParseAuthority(certificateDER, keyDER []byte) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pair}, nil
+	return &Authority{keyPair: pair}, nil
 }
 
 // Certificate returns the CA certificate as DER.
@@ -146,6 +150,15 @@ func ParsePublicKey(der []byte) (*ecdsa.PublicKey, error) {
 	return nil, errors.New("the TLS public key is not an ECDSA P-256 key in PKIX DER")
 }
 
+// computeExpiry is never before the expiry of the controller's own certificate, because its clock may have been reset since.
+func (a *Authority) computeExpiry() time.Time {
+	expiry := time.Now().Add(certificateLifetime)
+	if a.holder != nil && expiry.Before(a.holder.Certificate().NotAfter) {
+		return a.holder.Certificate().NotAfter
+	}
+	return expiry
+}
+
 // Issue returns a DER certificate that binds identity to a public key. hosts are the DNS names and
 // IP addresses of a controller's API.
 func (a *Authority) Issue(identity Identity, publicKeyDER []byte, hosts ...string) ([]byte, error) {
@@ -157,7 +170,7 @@ func (a *Authority) Issue(identity Identity, publicKeyDER []byte, hosts ...strin
 		Subject:     pkix.Name{CommonName: identity.String()},
 		URIs:        []*url.URL{{Scheme: identityScheme, Opaque: identity.String()}},
 		NotBefore:   validityStart,
-		NotAfter:    time.Now().Add(certificateLifetime),
+		NotAfter:    a.computeExpiry(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -108,6 +108,9 @@ func (c *Credentials) loadFiles() error {
 	if err == nil {
 		c.authority, err = ParseAuthority(caDER, caKeyDER)
 	}
+	if err == nil {
+		c.authority.holder = c
+	}
 	return err
 }
 
