@@ -132,6 +132,7 @@ func newSearch(text string) func(*monitor.Site) int {
 	containsText := func(field string) bool { return strings.Contains(strings.ToLower(field), text) }
 	return func(site *monitor.Site) int {
 		if containsText(site.Name) || containsText(site.Tenant) || containsText(site.State.String()) ||
+			containsText(strings.ReplaceAll(site.State.String(), "_", " ")) ||
 			slices.ContainsFunc(site.Pops, containsText) || slices.ContainsFunc(site.Prefixes, containsText) {
 			return 0
 		}

@@ -35,7 +35,7 @@ func (t Tracer) Trace(ctx context.Context, request *connect.Request[vasterlinev1
 	if err != nil {
 		return nil, err
 	}
-	if err := completeFlow(flow, site); err != nil {
+	if err := completeFlow(flow, site, state); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if len(site.Pops) == 0 {
@@ -49,30 +49,17 @@ func (t Tracer) Trace(ctx context.Context, request *connect.Request[vasterlinev1
 }
 
 // completeFlow fills in the defaults of flow, and validates it.
-func completeFlow(flow *vasterlinev1.TraceRequest, site *vasterlinev1.Site) error {
+func completeFlow(flow *vasterlinev1.TraceRequest, site *vasterlinev1.Site, state *config.State) error {
 	flow.Protocol, flow.Dscp = cmp.Or(flow.Protocol, "udp"), cmp.Or(flow.Dscp, "0")
 	if destination, err := netip.ParseAddr(flow.DestinationAddress); err == nil && flow.SourceAddress == "" {
-		source, found := findHostAddress(site, destination.BitLen())
+		source, found := findHostAddress(site, state.Objects(vasterlinev1.KindSite), destination.BitLen())
 		if !found {
-			return fmt.Errorf("site %q has no prefix of the IP version of %s", site.Name, destination)
+			return fmt.Errorf("site %q has no prefix of the IP version of %s with an address of its own", site.Name, destination)
 		}
 		flow.SourceAddress = source.String()
 	}
 	_, err := policy.ParseFlow(flow)
 	return err
-}
-
-func findHostAddress(site *vasterlinev1.Site, bitCount int) (netip.Addr, bool) {
-	for _, text := range site.Prefixes {
-		switch prefix := netip.MustParsePrefix(text); {
-		case prefix.Addr().BitLen() != bitCount:
-		case prefix.IsSingleIP():
-			return prefix.Addr(), true
-		default:
-			return prefix.Addr().Next(), true
-		}
-	}
-	return netip.Addr{}, false
 }
 
 // traceAtIngress asks all members of both PoPs of site, because only they know which of them the site is using.

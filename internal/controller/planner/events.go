@@ -101,7 +101,9 @@ type eventGroup struct {
 
 type eventBuilder struct {
 	before, after *Snapshot
-	groups        []*eventGroup
+	// oldIndexes has the index in before of each PoP of after, or -1.
+	oldIndexes []int
+	groups     []*eventGroup
 }
 
 // describeChanges returns the events between two snapshots. before is nil at the start of a term.
@@ -112,10 +114,8 @@ func describeChanges(before, after *Snapshot, reroutes []reroute) (events []*vas
 			Kind: vasterlinev1.NetworkEvent_ELECTION, Epoch: after.Epoch.String(),
 			Message: fmt.Sprintf("the leader of term %d started planning", after.Epoch.Term()),
 		})
-	} else if b.hasSameIndexes() {
-		for index := range after.PoPs {
-			b.comparePoP(index)
-		}
+	} else {
+		b.comparePoPs()
 	}
 	for _, moved := range reroutes {
 		from, _ := after.Topology.FindPoP(moved.ingress)
@@ -129,23 +129,36 @@ func describeChanges(before, after *Snapshot, reroutes []reroute) (events []*vas
 	return events
 }
 
-func (b *eventBuilder) hasSameIndexes() bool {
-	return b.before.Topology.ProviderCount == b.after.Topology.ProviderCount &&
-		slices.EqualFunc(b.before.PoPs, b.after.PoPs, func(left, right *vasterlinev1.Pop) bool { return left.Name == right.Name })
+func (b *eventBuilder) comparePoPs() {
+	for _, pop := range b.after.PoPs {
+		oldIndex, found := b.before.Topology.FindPoP(wire.PoPID(pop.Id))
+		if !found || b.before.PoPs[oldIndex].Name != pop.Name {
+			oldIndex = -1
+		}
+		b.oldIndexes = append(b.oldIndexes, oldIndex)
+	}
+	for index, oldIndex := range b.oldIndexes {
+		if oldIndex >= 0 {
+			b.comparePoP(oldIndex, index)
+		}
+	}
 }
 
-func (b *eventBuilder) comparePoP(index int) {
-	before, after := &b.before.Topology.PoPs[index], &b.after.Topology.PoPs[index]
-	if state := b.after.GetPoPState(index); state != b.before.GetPoPState(index) {
+func (b *eventBuilder) comparePoP(oldIndex, index int) {
+	before, after := &b.before.Topology.PoPs[oldIndex], &b.after.Topology.PoPs[index]
+	if state := b.after.GetPoPState(index); state != b.before.GetPoPState(oldIndex) {
 		b.addSubject("PoP", popChanges[state], "", index)
 	}
 	b.compareDrain("PoP", before.Drained, after.Drained, "", index)
 	for _, provider := range b.after.Providers {
 		id := int(provider.Id)
+		if id >= b.before.Topology.ProviderCount {
+			continue
+		}
 		oldPort, newPort := before.Ports[id], after.Ports[id]
 		b.compareDrain("port", oldPort.Drained, newPort.Drained, provider.Name, index)
 		b.compareCapacity("port", min(oldPort.InboundBps, oldPort.OutboundBps), min(newPort.InboundBps, newPort.OutboundBps), provider.Name, index)
-		switch wasUp, isUp := b.before.IsPortUp(index, id), b.after.IsPortUp(index, id); {
+		switch wasUp, isUp := b.before.IsPortUp(oldIndex, id), b.after.IsPortUp(index, id); {
 		case !b.before.HasReports() || !b.after.HasReports():
 		case wasUp && isUp:
 			b.comparePaths(index, provider)
@@ -158,8 +171,11 @@ func (b *eventBuilder) comparePoP(index int) {
 }
 
 func (b *eventBuilder) comparePaths(from int, provider *vasterlinev1.Provider) {
-	for to := range b.after.PoPs {
-		before, after := b.before.Topology.Path(from, to, int(provider.Id)), b.after.Topology.Path(from, to, int(provider.Id))
+	for to, oldTo := range b.oldIndexes {
+		if oldTo < 0 {
+			continue
+		}
+		before, after := b.before.Topology.Path(b.oldIndexes[from], oldTo, int(provider.Id)), b.after.Topology.Path(from, to, int(provider.Id))
 		if before.State != after.State {
 			b.addSubject("path", linkChanges[after.State], provider.Name, from, to)
 		}

@@ -29,8 +29,7 @@ func (m *MemberReports) mergeReports(latest ReceivedReport) (merged ReceivedRepo
 		if other.Report == latest.Report || latest.ReceivedAt.Sub(other.ReceivedAt) > maxReportLag {
 			continue
 		}
-		// Members that do not reach each other all claim the role. Other PoPs then take the lowest too.
-		if !other.IsUndesignated && other.Member < latest.Member {
+		if other.supersedesClaim(latest) {
 			return merged, false
 		}
 		others = append(others, other)
@@ -45,6 +44,24 @@ func (m *MemberReports) mergeReports(latest ReceivedReport) (merged ReceivedRepo
 	merged.ConnectedSites = slices.Compact(slices.Sorted(slices.Values(merged.ConnectedSites)))
 	return merged, true
 }
+
+// supersedesClaim reports whether the sender of r keeps claimant from reporting for their PoP. Members that
+// do not reach each other all claim that role, even one that is cut off or has just started.
+func (r ReceivedReport) supersedesClaim(claimant ReceivedReport) bool {
+	if r.IsUndesignated { // It is about to take over.
+		return r.MemberWeight > 0 && !claimant.hasPaths() && wire.MemberSet(r.UnreachableMembers).Contains(wire.MemberIndex(claimant.Member))
+	}
+	if r.hasPaths() != claimant.hasPaths() {
+		return r.hasPaths()
+	}
+	// Other PoPs also take the lowest member that asks for traffic.
+	if isActive := r.MemberWeight > 0; isActive != (claimant.MemberWeight > 0) {
+		return isActive
+	}
+	return r.Member < claimant.Member
+}
+
+func (r ReceivedReport) hasPaths() bool { return len(r.GetPaths().GetPeers()) > 0 }
 
 func addReport(total, other ReceivedReport) {
 	if total.GetVersion().IsAfter(other.GetVersion()) {

@@ -43,6 +43,11 @@ func newMetrics() *metrics {
 	}
 }
 
+// isInService keeps a planned or drained PoP out of the gauges, on which alerts depend.
+func (s *Snapshot) isInService(index int) bool {
+	return s.PoPs[index].HasJoined() && !s.PoPs[index].Drained
+}
+
 // observeSnapshot removes the gauges if snapshot is nil.
 func (m *metrics) observeSnapshot(previous, snapshot *Snapshot) {
 	if snapshot == nil || previous == nil || previous.Config != snapshot.Config {
@@ -55,13 +60,17 @@ func (m *metrics) observeSnapshot(previous, snapshot *Snapshot) {
 	}
 	popCounts := map[vasterlinev1.PopStatus_State]float64{}
 	for index := range snapshot.PoPs {
-		popCounts[snapshot.GetPoPState(index)]++
+		if snapshot.isInService(index) {
+			popCounts[snapshot.GetPoPState(index)]++
+		}
 	}
 	for state := range popChanges {
 		m.popCount.WithLabelValues(strings.ToLower(state.String())).Set(popCounts[state])
 	}
 	for _, provider := range snapshot.Providers {
-		counts, unknownCount := snapshot.CountPaths(int(provider.Id)), uint32(0)
+		counts, unknownCount := snapshot.countPathsBetween(int(provider.Id), func(index int) bool {
+			return snapshot.isInService(index) && !snapshot.Topology.PoPs[index].Ports[provider.Id].Drained
+		}), uint32(0)
 		if !snapshot.HasReports() {
 			counts[solver.PathDown], unknownCount = 0, counts[solver.PathDown]
 		}

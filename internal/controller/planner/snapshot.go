@@ -115,8 +115,14 @@ func (s *Snapshot) IsPortUp(index, provider int) bool {
 }
 
 // CountPaths returns the number of paths between the ports of provider, by solver.PathState.
-func (s *Snapshot) CountPaths(provider int) (counts [solver.PathUp + 1]uint32) {
-	hasPort := func(index int) bool { return s.Topology.PoPs[index].Ports[provider].OutboundBps > 0 }
+func (s *Snapshot) CountPaths(provider int) [solver.PathUp + 1]uint32 {
+	return s.countPathsBetween(provider, func(int) bool { return true })
+}
+
+func (s *Snapshot) countPathsBetween(provider int, includesPoP func(index int) bool) (counts [solver.PathUp + 1]uint32) {
+	hasPort := func(index int) bool {
+		return s.Topology.PoPs[index].Ports[provider].OutboundBps > 0 && includesPoP(index)
+	}
 	for from := range s.PoPs {
 		for to := range s.PoPs {
 			if from != to && hasPort(from) && hasPort(to) {
