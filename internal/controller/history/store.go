@@ -34,6 +34,7 @@ const (
 	incidentLog = iota
 	eventLog
 	rerouteLog
+	checkpointLog
 	logCount
 )
 
@@ -51,14 +52,18 @@ type Store struct {
 	gaps      gapSet
 	events    btree.Map[uint64, *vasterlinev1.NetworkEvent]
 	incidents btree.Map[uint64, *historyv1.Record]
+	// checkpoint is nil until a leader has stored one.
+	checkpoint *historyv1.Record
 }
 
-// New returns a store that keeps at most maxBytes in directory. Its other methods, except AddEvent, wait until Run has read the files.
+// New returns a store that keeps at most maxBytes of events and incidents in directory.
+// Its other methods, except AddEvent, wait until Run has read the files.
 func New(directory string, maxBytes int, logger *slog.Logger) *Store {
 	return &Store{logger: logger, earlyEvents: []*vasterlinev1.NetworkEvent{}, loaded: make(chan struct{}), sequences: map[uint64]uint64{}, gaps: gapSet{}, logs: [logCount]*log{
-		incidentLog: newLog(filepath.Join(directory, "incidents"), maxBytes/16*12),
-		eventLog:    newLog(filepath.Join(directory, "events"), maxBytes/16*3),
-		rerouteLog:  newLog(filepath.Join(directory, "reroutes"), maxBytes/16),
+		incidentLog:   newLog(filepath.Join(directory, "incidents"), maxBytes/16*12),
+		eventLog:      newLog(filepath.Join(directory, "events"), maxBytes/16*3),
+		rerouteLog:    newLog(filepath.Join(directory, "reroutes"), maxBytes/16),
+		checkpointLog: newLog(filepath.Join(directory, "checkpoints"), maxBytes/32),
 	}}
 }
 
@@ -109,7 +114,7 @@ func (s *Store) removeExpiredSegments(current *log) (err error) {
 	var paths []string
 	s.mutex.Lock()
 	for expired := current.popExpiredSegment(); expired != nil; expired = current.popExpiredSegment() {
-		if paths = append(paths, expired.path); time.Since(expired.modifiedAt) < Retention {
+		if paths = append(paths, expired.path); time.Since(expired.modifiedAt) < Retention && current != s.logs[checkpointLog] {
 			s.logger.Warn("the history has reached its size limit", "removed", expired.path, "age", time.Since(expired.modifiedAt))
 		}
 		for _, record := range expired.records {
@@ -149,6 +154,8 @@ func (s *Store) writeSegments(current *log) error {
 
 func (s *Store) selectLog(record *historyv1.Record) *log {
 	switch {
+	case record.Checkpoint != nil:
+		return s.logs[checkpointLog]
 	case record.Incident != nil:
 		return s.logs[incidentLog]
 	case record.Event.GetKind() == vasterlinev1.NetworkEvent_REROUTE:
@@ -169,10 +176,17 @@ func (s *Store) indexRecord(record *historyv1.Record) bool {
 		s.events.Set(record.Event.Id, record.Event)
 	}
 	known, _ := s.incidents.Get(record.Incident.GetId())
-	if record.Incident != nil && cmp.Or(cmp.Compare(record.Epoch, known.GetEpoch()), cmp.Compare(record.Sequence, known.GetSequence())) > 0 {
+	if record.Incident != nil && isNewer(record, known) {
 		s.incidents.Set(record.Incident.Id, record)
 	}
+	if record.Checkpoint != nil && isNewer(record, s.checkpoint) {
+		s.checkpoint = record
+	}
 	return true
+}
+
+func isNewer(record, known *historyv1.Record) bool {
+	return cmp.Or(cmp.Compare(record.Epoch, known.GetEpoch()), cmp.Compare(record.Sequence, known.GetSequence())) > 0
 }
 
 func (s *Store) addOwnRecord(record *historyv1.Record) {
@@ -200,11 +214,18 @@ func (s *Store) addOwnEvent(event *vasterlinev1.NetworkEvent) {
 	s.addOwnRecord(&historyv1.Record{Event: event})
 }
 
-// PutIncident retains record, which replaces any earlier version of its incident.
+// PutIncident retains record, which replaces any earlier version of its incident, or the last checkpoint.
 func (s *Store) PutIncident(record *historyv1.Record) {
 	s.lockLoaded()
 	defer s.mutex.Unlock()
 	s.addOwnRecord(record)
+}
+
+// GetCheckpoint returns the newest checkpoint, or nil. The caller must not change it.
+func (s *Store) GetCheckpoint() *historyv1.Checkpoint {
+	s.lockLoaded()
+	defer s.mutex.Unlock()
+	return s.checkpoint.GetCheckpoint()
 }
 
 // AllEvents yields the events, newest first. The caller must not change them.

@@ -26,7 +26,7 @@ func findSite(observation *monitor.Observation, site *monitor.Site) *monitor.Sit
 }
 
 // recordImpact notes that root affects site now.
-func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site) *trackedImpact {
+func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site, isDirect bool) *trackedImpact {
 	owner, now := root.incident, e.current.Time
 	impact := owner.impacts[site.Id]
 	if impact == nil {
@@ -35,18 +35,45 @@ func (e evaluation) recordImpact(root *ownedFault, site *monitor.Site) *trackedI
 		}}
 		owner.impacts[site.Id] = impact
 	}
-	if impact.Cause == "" || replacesCause(root.Severity, impact.severity, now.Sub(impact.StartTime.AsTime())) {
-		owner.setText(&impact.Cause, e.current.DescribeFault(root.Fault))
-		impact.severity = root.Severity
+	if impact.prefersCause(root.cause, isDirect) {
+		if impact.cause != nil && impact.cause.subject != root.Subject {
+			impact.Route = nil
+		}
+		impact.cause, impact.isDirect = root.cause, isDirect
+	}
+	if impact.cause != nil {
+		owner.setText(&impact.Cause, impact.cause.description)
 	}
 	owner.hasChanged = owner.hasChanged || impact.EndTime != nil
 	impact.observedAt, impact.EndTime = now, nil
 	return impact
 }
 
+// prefersCause reports whether candidate, which is current, explains the impact better than its cause.
+func (i *trackedImpact) prefersCause(candidate *cause, isDirect bool) bool {
+	if isDirect != i.isDirect {
+		return isDirect
+	}
+	return i.cause == nil || candidate.isDown && !i.cause.isDown ||
+		candidate.observedAt.Sub(i.cause.observedAt) > max(i.cause.getDuration(), clearDelay)
+}
+
+// recordPoPImpacts covers the sites that used a failed PoP as their secondary, and so have no fault of their own.
+func (e evaluation) recordPoPImpacts(root *ownedFault) {
+	for index := range e.before.Sites {
+		if site := &e.before.Sites[index]; site.LivePoP == root.PoPs[0] {
+			impact := e.recordImpact(root, site, true)
+			impact.Pop = e.before.GetPoPName(site.LivePoP)
+			if livePoP := findSite(e.after, site).LivePoP; livePoP != 0 && livePoP != site.LivePoP {
+				root.incident.setText(&impact.MovedToPop, e.after.GetPoPName(livePoP))
+			}
+		}
+	}
+}
+
 // recordSiteImpact takes a site of the current observation that has a fault of its own.
 func (e evaluation) recordSiteImpact(root *ownedFault, site *monitor.Site) {
-	impact := e.recordImpact(root, site)
+	impact := e.recordImpact(root, site, true)
 	if site.State == vasterlinev1.SiteStatus_DOWN && !impact.unreachableAt.Equal(e.current.Time) {
 		impact.UnreachableSeconds++
 		// A site that stays down must not rewrite its incident forever.
@@ -54,9 +81,10 @@ func (e evaluation) recordSiteImpact(root *ownedFault, site *monitor.Site) {
 		impact.unreachableAt = e.current.Time
 	}
 	hasLostPoP := root.GetKind() == vasterlinev1.Incident_POP
-	if hasLostPoP {
-		impact.Pop = site.Pops[0]
+	if hasLostPoP || impact.Pop == "" {
+		impact.Pop = e.current.GetPoPName(root.PoPs[0])
 	}
+	root.incident.addPoP(impact.Pop)
 	// The standby PoP of a dead site takes longer to notice, so only traffic proves that a site has moved.
 	if livePoP := e.current.GetPoPName(site.LivePoP); livePoP != "" && livePoP != impact.Pop && (hasLostPoP || site.IsSendingTo(site.LivePoP)) {
 		root.incident.setText(&impact.MovedToPop, livePoP)
@@ -69,7 +97,7 @@ func (e evaluation) recordMemberImpacts(root *ownedFault) {
 		if slices.ContainsFunc(site.Attachments, func(attachment monitor.Attachment) bool {
 			return attachment.PoP == root.PoPs[0] && attachment.Member == root.GetIndex() && len(attachment.Classes) > 0
 		}) {
-			e.recordImpact(root, site)
+			e.recordImpact(root, site, true)
 		}
 	}
 }
@@ -129,20 +157,42 @@ func (e evaluation) findFailedRoutes(failedPaths map[monitor.Subject]*ownedFault
 }
 
 func (e evaluation) recordRouteImpact(site *monitor.Site, demand monitor.Demand, route *failedRoute) {
-	impact, class := e.recordImpact(route.root, site), e.before.FindClass(uint32(demand.Class))
+	impact, class, owner := e.recordImpact(route.root, site, false), e.before.FindClass(uint32(demand.Class)), route.root.incident
+	// A site leaves a PoP whose routes are all impaired, and its traffic then belongs to another demand.
+	later := findSite(e.after, site)
+	hasMoved := impact.MovedToPop == "" && later.LivePoP != site.LivePoP && later.IsSendingTo(later.LivePoP) && e.after.GetPoPName(later.LivePoP) != impact.Pop
+	if hasMoved {
+		impact.MovedToPop, impact.Route = e.after.GetPoPName(later.LivePoP), nil
+	}
 	if impact.Route != nil && class.Priority <= impact.routePriority {
 		return
 	}
 	if route.change == nil {
-		route.change = &vasterlinev1.RouteChange{Class: class.Name}
-		route.change.Before, _ = formatRoute(e.before, route.segments)
-		if lists := e.after.ListRoutes(demand); len(lists) > 0 {
-			if text, isWorking := formatRoute(e.after, lists[0]); isWorking {
-				route.change.After = text
-			}
+		route.change = e.describeChange(class, route, demand)
+	}
+	impact.Route, impact.routePriority, owner.hasChanged = route.change, class.Priority, true
+	if impact.MovedToPop != "" && !impact.isDirect {
+		if demand.Ingress == site.LivePoP {
+			demand.Ingress = later.LivePoP
+		} else if demand.Egress == site.LivePoP {
+			demand.Egress = later.LivePoP
+		}
+		impact.Route = e.describeChange(class, route, demand)
+	}
+}
+
+// describeChange takes the demand that the traffic of route belongs to afterwards.
+func (e evaluation) describeChange(class *vasterlinev1.Class, route *failedRoute, demand monitor.Demand) *vasterlinev1.RouteChange {
+	change := &vasterlinev1.RouteChange{Class: class.Name}
+	change.Before, _ = formatRoute(e.before, route.segments)
+	if demand.Ingress == demand.Egress {
+		change.After = e.after.GetPoPName(demand.Ingress)
+	} else if lists := e.after.ListRoutes(demand); len(lists) > 0 {
+		if text, isWorking := formatRoute(e.after, lists[0]); isWorking {
+			change.After = text
 		}
 	}
-	impact.Route, impact.routePriority, route.root.incident.hasChanged = route.change, class.Priority, true
+	return change
 }
 
 func formatRoute(observation *monitor.Observation, list wire.SegmentList) (_ string, isWorking bool) {

@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// A loss ratio is replaced by each later estimate for refinementTime, and then only by one that is
-	// worse by worseningFactor. Otherwise a lossy link would rewrite its incident for as long as it lasts.
-	refinementTime  = 30 * time.Second
-	worseningFactor = 1.5
 	// A changed incident is written again after half its age, but at the latest after maxWriteDelay and writeDelayPerSite.
 	maxWriteDelay, writeDelayPerSite = 10 * time.Second, 100 * time.Millisecond
 	// An open incident is written again after refreshInterval even without a change, so that it does not expire.
@@ -30,9 +26,10 @@ const (
 type openIncident struct {
 	*vasterlinev1.Incident
 	subjects map[monitor.Subject]bool
-	// faults collects the root causes in the observation that is being evaluated.
-	faults   []monitor.Fault
-	severity float64
+	causes   map[causeKey]*cause
+	// sortedCauses is in the order of Cause. causeCount includes those that an earlier leader did not store.
+	sortedCauses []*cause
+	causeCount   int
 	// impacts is by site ID.
 	impacts               map[uint32]*trackedImpact
 	observedAt, writtenAt time.Time
@@ -44,24 +41,26 @@ type openIncident struct {
 type trackedImpact struct {
 	*vasterlinev1.SiteImpact
 	siteID, tenantID uint32
-	severity         float64
+	// cause is nil after an election. isDirect means that it hit the site or its PoP, and not only a route.
+	cause    *cause
+	isDirect bool
 	// routePriority is that of the class of Route.
 	routePriority             uint32
 	observedAt, unreachableAt time.Time
 }
 
 func newOpenIncident(header *vasterlinev1.Incident) *openIncident {
-	return &openIncident{Incident: header, subjects: map[monitor.Subject]bool{}, impacts: map[uint32]*trackedImpact{}}
+	return &openIncident{Incident: header, subjects: map[monitor.Subject]bool{}, causes: map[causeKey]*cause{}, impacts: map[uint32]*trackedImpact{}}
 }
 
 // decodeIncident returns an incident without subjects.
 func decodeIncident(record *historyv1.Record, observedAt time.Time) *openIncident {
 	decoded := newOpenIncident(proto.CloneOf(record.Incident))
-	decoded.observedAt, decoded.severity = observedAt, record.Severity
+	decoded.observedAt = observedAt
+	decoded.decodeCauses(record)
 	for index, siteID := range record.SiteIds {
-		decoded.impacts[siteID] = &trackedImpact{
-			SiteImpact: decodeImpact(record, index), siteID: siteID, tenantID: record.TenantIds[index], severity: min(record.Severity, 1), observedAt: observedAt,
-		}
+		impact := &trackedImpact{SiteImpact: decodeImpact(record, index), siteID: siteID, tenantID: record.TenantIds[index], observedAt: observedAt}
+		decoded.impacts[siteID], impact.isDirect = impact, impact.UnreachableSeconds > 0 || impact.MovedToPop != ""
 	}
 	return decoded
 }
@@ -72,36 +71,19 @@ func decodeImpact(record *historyv1.Record, index int) *vasterlinev1.SiteImpact 
 	return decoded
 }
 
-func (i *openIncident) addSubject(current *monitor.Observation, fault monitor.Fault) {
-	i.subjects[fault.Subject], i.hasChanged = true, true
+func (i *openIncident) addPoPs(current *monitor.Observation, fault monitor.Fault) {
 	for _, id := range fault.PoPs {
-		name := current.GetPoPName(id)
-		if index, found := slices.BinarySearch(i.Pops, name); !found && name != "" {
-			i.Pops = slices.Insert(i.Pops, index, name)
-		}
+		i.addPoP(current.GetPoPName(id))
 	}
 }
 
-// replacesCause reports whether a cause with severity describes an incident better than the recorded one.
-func replacesCause(severity, recordedSeverity float64, age time.Duration) bool {
-	if max(severity, recordedSeverity) >= 1 {
-		return severity > recordedSeverity
+func (i *openIncident) addPoP(name string) {
+	if index, found := slices.BinarySearch(i.Pops, name); !found && name != "" {
+		i.Pops, i.hasChanged = slices.Insert(i.Pops, index, name), true
 	}
-	return age < refinementTime && severity > recordedSeverity/worseningFactor || severity > recordedSeverity*worseningFactor
 }
 
 func (i *openIncident) updateState(current *monitor.Observation) {
-	if len(i.faults) > 0 {
-		severity := 0.0
-		for _, fault := range i.faults {
-			severity += fault.Severity
-		}
-		if i.Cause == "" || replacesCause(severity, i.severity, current.Time.Sub(i.StartTime.AsTime())) {
-			i.setText(&i.Cause, current.SummarizeFaults(i.faults))
-			i.severity = severity
-		}
-		i.observedAt, i.faults = current.Time, nil
-	}
 	hasReports := current.HasReports() && current.Time.After(i.heldUntil)
 	for _, impact := range i.impacts {
 		if impact.EndTime == nil && (hasReports && impact.observedAt.Before(current.Time) || len(i.subjects) == 0) {
@@ -111,6 +93,7 @@ func (i *openIncident) updateState(current *monitor.Observation) {
 	if len(i.subjects) == 0 {
 		i.EndTime = timestamppb.New(i.observedAt.Add(monitor.Interval))
 	}
+	i.updateCause()
 }
 
 func (i *openIncident) setText(field *string, value string) {
@@ -127,10 +110,8 @@ func (i *openIncident) isWriteDue(now time.Time) bool {
 
 func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Record {
 	i.writtenAt, i.hasChanged = current.Time, false
-	record := &historyv1.Record{Incident: proto.CloneOf(i.Incident), Epoch: uint64(current.Epoch), Severity: i.severity}
-	for subject := range i.subjects {
-		record.Subjects = append(record.Subjects, uint64(subject))
-	}
+	record := &historyv1.Record{Incident: proto.CloneOf(i.Incident), Epoch: uint64(current.Epoch), Subjects: i.encodeSubjects()}
+	i.encodeCauses(record, current.Time)
 	for _, impact := range slices.SortedFunc(maps.Values(i.impacts), compareImpacts) {
 		encoded, _ := proto.Marshal(impact.SiteImpact) // Its strings are made of validated names.
 		record.Impacts, record.SiteIds, record.TenantIds = append(record.Impacts, encoded), append(record.SiteIds, impact.siteID), append(record.TenantIds, impact.tenantID)
@@ -138,6 +119,13 @@ func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Rec
 		record.StartTimesMs, record.EndTimesMs = append(record.StartTimesMs, impactPeriod.startMs), append(record.EndTimesMs, impactPeriod.endMs)
 	}
 	return record
+}
+
+func (i *openIncident) encodeSubjects() (subjects []uint64) {
+	for subject := range i.subjects {
+		subjects = append(subjects, uint64(subject))
+	}
+	return subjects
 }
 
 func compareImpacts(left, right *trackedImpact) int {

@@ -133,7 +133,7 @@ func TestATenantSeesOnlyItsPartOfAnIncident(t *testing.T) {
 		s.Run(12 * time.Second)
 		s.uplinks[3], s.uplinks[0] = controlv1.PathState_PATH_STATE_UP, controlv1.PathState_PATH_STATE_DEGRADED
 		s.Run(time.Minute)
-		require.Equal(t, []string{"4.0% loss on uplink 0 of site s0", "site s3 is down; site s4 is down"}, listCauses(s.listIncidents()))
+		require.Equal(t, []string{"4.0% loss on uplink 0 of site s0", "site s4 is down; site s3 is down for 12s"}, listCauses(s.listIncidents()))
 
 		query := Query{ListIncidentsRequest: &vasterlinev1.ListIncidentsRequest{}, TenantID: 2}
 		response := query.List(s.store)

@@ -70,6 +70,7 @@ func (q Query) selectSites(record *historyv1.Record, requested period, siteLimit
 	header, hasSiteFilter := record.Incident, q.TenantID != 0 || len(q.SiteIDs) > 0
 	var sites []*vasterlinev1.SiteImpact
 	var siteCount uint32
+	needsAllSites := hasSiteFilter && (header.Kind == vasterlinev1.Incident_SITE || header.Kind == vasterlinev1.Incident_UPLINK)
 	for index, siteID := range record.SiteIds {
 		if q.TenantID != 0 && record.TenantIds[index] != q.TenantID || len(q.SiteIDs) > 0 && !slices.Contains(q.SiteIDs, siteID) {
 			continue
@@ -77,7 +78,7 @@ func (q Query) selectSites(record *historyv1.Record, requested period, siteLimit
 		if hasSiteFilter && !requested.overlapsPeriod(period{record.StartTimesMs[index], record.EndTimesMs[index]}) {
 			continue
 		}
-		if siteCount++; len(sites) < max(siteLimit, 1) {
+		if siteCount++; needsAllSites || len(sites) < siteLimit {
 			sites = append(sites, decodeImpact(record, index))
 		}
 	}
@@ -86,14 +87,14 @@ func (q Query) selectSites(record *historyv1.Record, requested period, siteLimit
 	}
 	match := proto.CloneOf(header)
 	match.Sites, match.SiteCount = sites, siteCount
-	if hasSiteFilter && (match.Kind == vasterlinev1.Incident_SITE || match.Kind == vasterlinev1.Incident_UPLINK) {
-		return q.removeOtherSites(match)
+	if needsAllSites {
+		return q.removeOtherSites(match, siteLimit)
 	}
 	return match
 }
 
 // removeOtherSites rewrites the fields that could describe the sites of another tenant, and applies the PoP filter again.
-func (q Query) removeOtherSites(match *vasterlinev1.Incident) *vasterlinev1.Incident {
+func (q Query) removeOtherSites(match *vasterlinev1.Incident, siteLimit int) *vasterlinev1.Incident {
 	first := match.Sites[0]
 	match.Cause, match.Pops, match.StartTime, match.EndTime = first.Cause, nil, first.StartTime, first.EndTime
 	if match.SiteCount > 1 {
@@ -113,5 +114,6 @@ func (q Query) removeOtherSites(match *vasterlinev1.Incident) *vasterlinev1.Inci
 	if q.Pop != "" && !slices.Contains(match.Pops, q.Pop) {
 		return nil
 	}
+	match.Sites = slices.Clone(match.Sites[:min(len(match.Sites), siteLimit)])
 	return match
 }

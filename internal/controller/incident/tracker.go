@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	historyv1 "vasterline.dev/vasterline/api/vasterline/history/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/history"
 	"vasterline.dev/vasterline/internal/controller/monitor"
@@ -38,12 +39,15 @@ type Tracker struct {
 	wasExplained map[monitor.Subject]bool
 	lastID       uint64
 	adoptedAt    time.Time
+	// checkpoint is the last that was stored, at first by an earlier leader. It may be nil.
+	checkpoint *historyv1.Checkpoint
 }
 
 // ownedFault is a root cause and its incident.
 type ownedFault struct {
 	monitor.Fault
 	incident   *openIncident
+	cause      *cause
 	observedAt time.Time
 }
 
@@ -57,20 +61,36 @@ func (t *Tracker) HandleObservation(latest *monitor.Observation) {
 	if t.window = append(t.window, latest); len(t.window) > 2*windowRadius+1 {
 		t.window = slices.Delete(t.window, 0, 1)
 	}
-	if len(t.window) <= windowRadius {
-		return
+	if len(t.window) == 1 {
+		t.checkpoint = t.store.GetCheckpoint()
 	}
-	e := evaluation{before: t.window[0], current: t.window[len(t.window)-1-windowRadius], after: latest}
-	if e.current.Time.Sub(t.adoptedAt) >= adoptionInterval {
-		t.adoptIncidents(e.current.Time)
+	e := evaluation{before: t.window[0], current: t.window[max(len(t.window)-1-windowRadius, 0)], after: latest}
+	if len(t.window) > windowRadius {
+		if t.adoptedAt.IsZero() {
+			t.storePendingIncidents(e.current.Time)
+		}
+		if e.current.Time.Sub(t.adoptedAt) >= adoptionInterval {
+			t.adoptIncidents(e.current.Time)
+		}
+		t.evaluateFaults(e, e.current.Faults)
+		t.updateIncidents(e.current)
 	}
+	t.updateCheckpoint(e)
+}
+
+func (t *Tracker) evaluateFaults(e evaluation, faults []monitor.Fault) {
 	failedPaths, isExplained := map[monitor.Subject]*ownedFault{}, map[monitor.Subject]bool{}
-	for _, fault := range e.current.Faults {
+	for _, fault := range faults {
 		root := t.assignFault(e, fault)
 		isExplained[fault.Subject] = root.Subject != fault.Subject
+		if root.GetKind() == vasterlinev1.Incident_PROVIDER {
+			root.incident.addPoPs(e.current, fault)
+		}
 		switch {
 		case fault.Site != nil:
 			e.recordSiteImpact(root, fault.Site)
+		case fault.GetKind() == vasterlinev1.Incident_POP:
+			e.recordPoPImpacts(root)
 		case fault.GetKind() == vasterlinev1.Incident_MEMBER:
 			e.recordMemberImpacts(root)
 		case fault.GetKind() == vasterlinev1.Incident_PATH:
@@ -79,12 +99,13 @@ func (t *Tracker) HandleObservation(latest *monitor.Observation) {
 	}
 	t.wasExplained = isExplained
 	e.recordRouteImpacts(failedPaths)
-	t.updateIncidents(e.current)
 }
 
 func (t *Tracker) findRootCause(e evaluation, fault monitor.Fault) monitor.Fault {
 	since := e.before.Time
-	if t.wasExplained[fault.Subject] { // It may outlast its cause, but a cause that has ended explains no new fault.
+	if t.owners[e.current.FindRootCause(fault, e.current.Time).Subject] != nil { // It must not prolong a cause that has ended.
+		since = e.current.Time
+	} else if t.wasExplained[fault.Subject] { // It may outlast its cause, but a cause that has ended explains no new fault.
 		since = time.Time{}
 	}
 	fault = e.current.FindRootCause(fault, since)
@@ -102,17 +123,19 @@ func (t *Tracker) assignFault(e evaluation, fault monitor.Fault) *ownedFault {
 	if owned, wider := t.owners[fault.Subject], t.findRootCause(e, fault); owned == nil {
 		fault = wider
 	} else if wider.Subject != fault.Subject && fault.Site == nil {
-		fault, owned.observedAt, owned.incident.observedAt = wider, now, now
+		if fault, owned.observedAt, owned.incident.observedAt = wider, now, now; owned.cause != nil {
+			owned.cause.observedAt = now
+		}
 	}
 	root := t.owners[fault.Subject]
 	if root == nil {
 		root = &ownedFault{incident: t.selectIncident(fault.GetKind(), now)}
 		t.owners[fault.Subject] = root
-		root.incident.addSubject(e.current, fault)
+		root.incident.subjects[fault.Subject], root.incident.hasChanged = true, true
+		root.incident.addPoPs(e.current, fault)
 	}
 	if root.Subject == 0 || !root.observedAt.Equal(now) {
-		root.Fault, root.observedAt = fault, now
-		root.incident.faults = append(root.incident.faults, fault)
+		root.Fault, root.cause, root.observedAt = fault, root.incident.recordCause(e.current, fault), now
 	}
 	return root
 }
@@ -143,7 +166,7 @@ func (t *Tracker) adoptIncidents(now time.Time) {
 			t.open = append(t.open, decodeIncident(record, record.Incident.StartTime.AsTime()))
 			continue
 		}
-		adopted := decodeIncident(record, now.Add(-monitor.Interval))
+		adopted := decodeIncident(record, t.findLastObservation(id, now))
 		adopted.heldUntil = now.Add(clearDelay)
 		for _, subject := range record.Subjects {
 			if subject := monitor.Subject(subject); t.owners[subject] == nil {

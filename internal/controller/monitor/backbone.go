@@ -14,6 +14,8 @@ const failedFraction = 2.0 / 3
 // presumedLoss replaces the ratio of a path that is avoided only because related ones are lossy.
 const presumedLoss = -1
 
+const maxLossRatio = 0.99 // A severity of 1 means down.
+
 var popFaults = map[vasterlinev1.PopStatus_State]struct {
 	kind vasterlinev1.Incident_Kind
 	// An isolated PoP may prove to be down, which is then the better description.
@@ -30,25 +32,28 @@ var popFaults = map[vasterlinev1.PopStatus_State]struct {
 func (o *observer) findNodeFaults(current *Observation) (isInService []bool) {
 	previousStartups := o.startups
 	o.startups = map[Subject]*startup{}
-	hasStarted := func(subject Subject, isWorking bool) bool {
+	hasStarted := func(subject Subject, isDrained, isWorking bool) bool {
 		if o.startups[subject] = previousStartups[subject]; o.startups[subject] == nil {
 			o.startups[subject] = o.newStartup(current.Time)
 		}
-		return o.startups[subject].hasEnded(current.Time, isWorking)
+		if earliestEnd := current.Time.Add(undrainTimeout); isDrained && o.startups[subject].endsAt.Before(earliestEnd) {
+			o.startups[subject].endsAt = earliestEnd
+		}
+		return !isDrained && o.startups[subject].hasEnded(current.Time, isWorking)
 	}
 	for index, pop := range current.PoPs {
 		addFault := func(subject Subject, severity float64, description string) {
 			current.Faults = append(current.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{wire.PoPID(pop.Id)}, description: description})
 		}
 		state, subject := current.popStates[index], NewSubject(vasterlinev1.Incident_POP, pop.Id, 0, 0)
-		isInService = append(isInService, pop.HasJoined() && !pop.Drained && hasStarted(subject, state == vasterlinev1.PopStatus_UP))
+		isInService = append(isInService, pop.HasJoined() && hasStarted(subject, pop.Drained, state == vasterlinev1.PopStatus_UP))
 		if fault, hasFault := popFaults[state]; hasFault && isInService[index] {
 			addFault(NewSubject(fault.kind, pop.Id, 0, 0), fault.severity, fmt.Sprintf("PoP %s %s", pop.Name, fault.text))
 		}
 		for _, member := range pop.ListJoinedMembers() {
 			memberState, subject := current.GetMemberState(wire.PoPID(pop.Id), member.Index), NewSubject(vasterlinev1.Incident_MEMBER, pop.Id, 0, uint8(member.Index))
-			if !member.Drained && hasStarted(subject, memberState > vasterlinev1.MemberStatus_DOWN) && isInService[index] && memberState == vasterlinev1.MemberStatus_DOWN {
-				addFault(subject, 1, fmt.Sprintf("member %s/%d is down", pop.Name, member.Index))
+			if hasStarted(subject, member.Drained || pop.Drained, memberState > vasterlinev1.MemberStatus_DOWN) && isInService[index] {
+				o.findMemberFault(current, pop, subject)
 			}
 		}
 	}
@@ -73,7 +78,7 @@ func (t *pathCounts) hasFailed() bool {
 func (t *pathCounts) buildFault(subject Subject, name string, pop wire.PoPID) Fault {
 	fault := Fault{Subject: subject, Severity: (t.downCount + t.lossSum) / t.pathCount, PoPs: [2]wire.PoPID{pop}}
 	severity, count := 1.0, t.downCount
-	if t.lossyCount > t.downCount {
+	if fault.isMostlyDown = t.downCount >= t.lossyCount; !fault.isMostlyDown {
 		severity, count = t.lossSum/t.lossyCount, t.lossyCount
 	}
 	fault.description = fmt.Sprintf("%s (%.0f of %.0f paths)", describeLink(name, severity), count, t.pathCount)
@@ -92,7 +97,6 @@ func (o *Observation) findPathFaults(isInService []bool) {
 
 // collectLossyPaths returns loss ratios by path index.
 func (o *Observation) collectLossyPaths() map[int]float64 {
-	const maxLossRatio = 0.99 // A severity of 1 means down.
 	ratios := map[int]float64{}
 	for from, pop := range o.Topology.PoPs {
 		for _, path := range o.Reports[pop.ID].GetLossyPaths() {

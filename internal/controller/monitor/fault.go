@@ -14,8 +14,8 @@ import (
 const (
 	// rootMemory is how long after its end a fault explains others, which may take that long to recover.
 	rootMemory = 15 * time.Second
-	// maxExamples bounds the faults that one summary names.
-	maxExamples = 3
+	// MaxExamples bounds the faults that one summary names.
+	MaxExamples = 3
 	// With more than one in outageSiteDivisor sites down, the cause is unlikely to be theirs.
 	outageSiteDivisor = 20
 )
@@ -24,7 +24,8 @@ const (
 //
 //	kind          ID        peer      index
 //	PROVIDER                          provider
-//	POP, CONTROL  PoP
+//	POP           PoP
+//	CONTROL       PoP       0, or 1 and a member
 //	MEMBER        PoP                 member
 //	PORT          PoP                 provider
 //	PATH          sender    receiver  provider
@@ -54,7 +55,12 @@ type Fault struct {
 	Site *Site
 	// description is empty for a path, because thousands can fail at once.
 	description string
+	// isMostlyDown means that a port or provider has at least as many paths down as lossy.
+	isMostlyDown bool
 }
+
+// IsDown reports whether the subject is described as down, and not only as impaired.
+func (f Fault) IsDown() bool { return f.Severity == 1 || f.isMostlyDown }
 
 type recentFault struct {
 	Fault
@@ -86,11 +92,16 @@ func (o *Observation) SummarizeFaults(faults []Fault) string {
 		return cmp.Or(cmp.Compare(right.Severity, left.Severity), cmp.Compare(left.Subject, right.Subject))
 	})
 	var examples []string
-	for _, fault := range faults[:min(len(faults), maxExamples)] {
+	for _, fault := range faults[:min(len(faults), MaxExamples)] {
 		examples = append(examples, o.DescribeFault(fault))
 	}
-	if len(faults) > maxExamples {
-		examples = append(examples, fmt.Sprintf("and %d more", len(faults)-maxExamples))
+	return JoinExamples(examples, len(faults))
+}
+
+// JoinExamples takes the descriptions of the first of faultCount faults.
+func JoinExamples(examples []string, faultCount int) string {
+	if faultCount > len(examples) {
+		examples = append(examples, fmt.Sprintf("and %d more", faultCount-len(examples)))
 	}
 	return strings.Join(examples, "; ")
 }
@@ -168,9 +179,9 @@ func (o *Observation) summarizeHealth() *vasterlinev1.NetworkHealth {
 			health.State = vasterlinev1.NetworkHealth_OUTAGE
 		}
 	}
-	if o.SiteCounts.Down*outageSiteDivisor > uint32(len(o.Sites))-o.SiteCounts.NotJoined {
+	if downCount := o.SiteCounts.Down - o.startingSiteCount; downCount*outageSiteDivisor > uint32(len(o.Sites))-o.SiteCounts.NotJoined {
 		health.State = vasterlinev1.NetworkHealth_OUTAGE
-		health.Causes = slices.Insert(health.Causes, 0, fmt.Sprintf("%d of %d sites are down", o.SiteCounts.Down, len(o.Sites)))
+		health.Causes = slices.Insert(health.Causes, 0, fmt.Sprintf("%d of %d sites are down", downCount, len(o.Sites)))
 	}
 	return health
 }

@@ -31,11 +31,17 @@ type availability struct {
 }
 
 type classAvailability struct {
-	class         uint32
+	class uint32
+	// name tells a deleted class from a later one with its ID.
+	name          string
 	partitionTime time.Duration
 }
 
-func (a *availability) addInterval(site *Site, pops []popView, elapsed time.Duration) {
+func (a *availability) addInterval(current *Observation, site *Site, pops []popView, elapsed time.Duration) {
+	isDeleted := func(known classAvailability) bool { return current.FindClass(known.class).Name != known.name }
+	if slices.ContainsFunc(a.classes, isDeleted) {
+		a.classes = slices.DeleteFunc(slices.Clone(a.classes), isDeleted)
+	}
 	if site.State == vasterlinev1.SiteStatus_UNKNOWN || site.State == vasterlinev1.SiteStatus_NOT_JOINED {
 		return
 	}
@@ -48,7 +54,7 @@ func (a *availability) addInterval(site *Site, pops []popView, elapsed time.Dura
 		for _, traffic := range attachment.Classes {
 			index := slices.IndexFunc(a.classes, func(known classAvailability) bool { return known.class == traffic.Class })
 			if index < 0 {
-				index, a.classes = len(a.classes), append(slices.Clip(a.classes), classAvailability{class: traffic.Class})
+				index, a.classes = len(a.classes), append(slices.Clip(a.classes), classAvailability{class: traffic.Class, name: current.FindClass(traffic.Class).Name})
 			}
 			isEgress := func(id wire.PoPID) bool { return slices.Contains(traffic.Egresses, uint32(id)) }
 			if attachment.PoP == site.LivePoP && slices.ContainsFunc(pops[attachment.PoP].partitionedPoPs, isEgress) && !slices.Contains(partitioned, index) {

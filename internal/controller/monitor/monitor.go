@@ -19,6 +19,8 @@ const (
 	Interval = time.Second
 	// A node that has just joined or moved has no faults until it has worked for settlingTime, or startupTimeout has passed.
 	settlingTime, startupTimeout = 2 * time.Second, time.Minute
+	// undrainTimeout replaces startupTimeout after a drain, which may end just before its node has restarted.
+	undrainTimeout = 7 * time.Second
 )
 
 // Monitor observes the network while Run is active. It is safe for concurrent use, and the zero value is ready.
@@ -48,6 +50,10 @@ type Observation struct {
 	popStates []vasterlinev1.PopStatus_State
 	// rootFaults holds the current and recent faults that can explain others.
 	rootFaults map[Subject]recentFault
+	// members has those that are expected to work.
+	members map[Subject]memberRecord
+	// startingSiteCount counts the sites that are down, but have only just joined.
+	startingSiteCount uint32
 }
 
 // TakeSiteReports removes the sites from report, whose PoP ID and member index the caller has authenticated.
@@ -107,7 +113,7 @@ type observer struct {
 }
 
 func (o *observer) observeNetwork(now time.Time, snapshot *planner.Snapshot, config Config, received map[attachmentKey]Attachment) *Observation {
-	current := &Observation{Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}, plannedAt: now}
+	current := &Observation{Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}, plannedAt: now, members: map[Subject]memberRecord{}}
 	if o.previous != nil && o.previous.Plan == snapshot.Plan {
 		current.plannedAt = o.previous.plannedAt
 	}

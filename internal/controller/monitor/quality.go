@@ -29,8 +29,9 @@ const (
 // measuredUplink is an uplink as one PoP sees it.
 type measuredUplink struct {
 	*controlv1.UplinkReport
-	pop  wire.PoPID
-	rank int
+	pop    wire.PoPID
+	member uint8
+	rank   int
 }
 
 func (s *Site) hasImpairedUplink() bool {
@@ -44,7 +45,7 @@ func (s *Site) mergeUplinks() (uplinks []measuredUplink) {
 	for _, attachment := range s.Attachments {
 		for _, uplink := range attachment.Uplinks {
 			if s.isConnectedTo(attachment.PoP) {
-				uplinks = append(uplinks, measuredUplink{uplink, attachment.PoP, s.rankMeasurement(attachment, uplink)})
+				uplinks = append(uplinks, measuredUplink{uplink, attachment.PoP, attachment.Member, s.rankMeasurement(attachment, uplink)})
 			}
 		}
 	}

@@ -54,6 +54,8 @@ type Site struct {
 type siteRecord struct {
 	Site
 	startup *startup
+	// hasStarted means that a startup has ended since the site joined.
+	hasStarted bool
 }
 
 // popView holds what each site needs to know of a PoP.
@@ -83,7 +85,7 @@ func (o *observer) updateSiteConfig(now time.Time, config Config) {
 			record = &siteRecord{Site: Site{TenantID: tenantIDs[site.Tenant]}}
 		}
 		if record.Site.Site == nil || !record.HasJoined() || !slices.Equal(record.Pops, site.Pops) {
-			record.startup = o.newStartup(now)
+			record.startup, record.hasStarted = o.newStartup(now), record.hasStarted && record.HasJoined()
 		}
 		record.Site.Site = site
 		o.sites, o.sitesByID[site.Id] = append(o.sites, record), record
@@ -130,11 +132,14 @@ func (o *observer) observeSites(current *Observation, received map[attachmentKey
 	isStale := func(attachment Attachment) bool {
 		return !pops[attachment.PoP].freshMembers[attachment.Member] || attachment.receivedAt.Before(oldest)
 	}
-	current.Sites = make([]Site, len(o.sites))
-	for index, record := range o.sites {
+	for _, record := range o.sites {
 		if slices.ContainsFunc(record.Attachments, isStale) {
 			record.Attachments = slices.DeleteFunc(slices.Clone(record.Attachments), isStale)
 		}
+	}
+	lossyMembers := o.findLossyMembers(current)
+	current.Sites = make([]Site, len(o.sites))
+	for index, record := range o.sites {
 		assigned := make([]*popView, 0, 2)
 		for _, name := range record.Pops {
 			assigned = append(assigned, &pops[popIDs[name]])
@@ -143,9 +148,12 @@ func (o *observer) observeSites(current *Observation, received map[attachmentKey
 		site := &current.Sites[index]
 		*site = record.Site
 		if len(assigned) > 0 && record.startup.hasEnded(current.Time, site.isConnectedTo(assigned[0].id)) {
-			current.findSiteFaults(site, assigned[0])
-			record.availability.addInterval(site, pops, elapsed)
-			site.availability = record.availability
+			current.findSiteFaults(site, assigned, lossyMembers)
+			record.availability.addInterval(current, site, pops, elapsed)
+			site.availability, record.hasStarted = record.availability, true
+		}
+		if site.State == vasterlinev1.SiteStatus_DOWN && !record.hasStarted {
+			current.startingSiteCount++
 		}
 		current.countSite(site.State)
 	}
@@ -203,9 +211,11 @@ func (s *Site) updateState(assigned []*popView) {
 	}
 }
 
-func (o *Observation) findSiteFaults(site *Site, primary *popView) {
+func (o *Observation) findSiteFaults(site *Site, assigned []*popView, lossyMembers map[Subject]Fault) {
+	// The site depends on its secondary PoP while the primary is drained.
+	primary, expected := assigned[0], assigned[max(slices.IndexFunc(assigned, func(pop *popView) bool { return pop.isInService }), 0)]
 	addFault := func(subject Subject, severity float64, description string) {
-		o.Faults = append(o.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{primary.id}, Site: site, description: description})
+		o.Faults = append(o.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{expected.id}, Site: site, description: description})
 		site.State, site.cause = min(site.State, vasterlinev1.SiteStatus_DEGRADED), cmp.Or(site.cause, description)
 	}
 	subject := NewSubject(vasterlinev1.Incident_SITE, site.Id, 0, 0)
@@ -228,7 +238,10 @@ func (o *Observation) findSiteFaults(site *Site, primary *popView) {
 			name += fmt.Sprint("/", uplink.Edge)
 		}
 		subject := NewSubject(vasterlinev1.Incident_UPLINK, site.Id, uint16(uplink.Edge), uint8(uplink.Uplink))
-		if ratio := float64(uplink.LossRatio); uplink.State == controlv1.PathState_PATH_STATE_DEGRADED {
+		memberFault, hasLossyMember := lossyMembers[NewSubject(vasterlinev1.Incident_MEMBER, uint32(uplink.pop), 0, uplink.member)]
+		if ratio := float64(uplink.LossRatio); isLossy(uplink.UplinkReport) && hasLossyMember {
+			site.State, site.cause = vasterlinev1.SiteStatus_DEGRADED, cmp.Or(site.cause, memberFault.description)
+		} else if isLossy(uplink.UplinkReport) {
 			addFault(subject, ratio, describeLink(name, ratio))
 		} else if uplink.State == controlv1.PathState_PATH_STATE_DOWN {
 			addFault(subject, 1, describeLink(name, 1))

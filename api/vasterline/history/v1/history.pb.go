@@ -180,7 +180,7 @@ func (x *PullResponse) GetRecords() []*Record {
 	return nil
 }
 
-// Record is an event or one version of an incident.
+// Record is an event, one version of an incident, or a checkpoint.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each run of a replica and each log.
@@ -201,7 +201,12 @@ type Record struct {
 	StartTimesMs []int64 `protobuf:"varint,11,rep,packed,name=start_times_ms,json=startTimesMs,proto3" json:"start_times_ms,omitempty"`
 	EndTimesMs   []int64 `protobuf:"varint,12,rep,packed,name=end_times_ms,json=endTimesMs,proto3" json:"end_times_ms,omitempty"`
 	// Of the incident's cause: the number of subjects that are down, plus the loss ratios of the others.
-	Severity      float64 `protobuf:"fixed64,10,opt,name=severity,proto3" json:"severity,omitempty"`
+	Severity float64 `protobuf:"fixed64,10,opt,name=severity,proto3" json:"severity,omitempty"`
+	// The first root causes of an open incident, and the number of all.
+	Causes     []*Cause `protobuf:"bytes,13,rep,name=causes,proto3" json:"causes,omitempty"`
+	CauseCount uint32   `protobuf:"varint,14,opt,name=cause_count,json=causeCount,proto3" json:"cause_count,omitempty"`
+	// As with an incident, that with the higher epoch and then sequence is current.
+	Checkpoint    *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +325,175 @@ func (x *Record) GetSeverity() float64 {
 	return 0
 }
 
+func (x *Record) GetCauses() []*Cause {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *Record) GetCauseCount() uint32 {
+	if x != nil {
+		return x.CauseCount
+	}
+	return 0
+}
+
+func (x *Record) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Cause is a subject in one state. Times are in Unix time.
+type Cause struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Subject        uint64                 `protobuf:"fixed64,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsDown         bool                   `protobuf:"varint,2,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	Description    string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Severity       float64                `protobuf:"fixed64,4,opt,name=severity,proto3" json:"severity,omitempty"`
+	StartTimeMs    int64                  `protobuf:"varint,5,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	ObservedTimeMs int64                  `protobuf:"varint,6,opt,name=observed_time_ms,json=observedTimeMs,proto3" json:"observed_time_ms,omitempty"`
+	HasEnded       bool                   `protobuf:"varint,7,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Cause) Reset() {
+	*x = Cause{}
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cause) ProtoMessage() {}
+
+func (x *Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
+func (*Cause) Descriptor() ([]byte, []int) {
+	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Cause) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *Cause) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
+}
+
+func (x *Cause) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Cause) GetSeverity() float64 {
+	if x != nil {
+		return x.Severity
+	}
+	return 0
+}
+
+func (x *Cause) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *Cause) GetObservedTimeMs() int64 {
+	if x != nil {
+		return x.ObservedTimeMs
+	}
+	return 0
+}
+
+func (x *Cause) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+// Checkpoint is what a leader has observed, but has not yet stored in an incident.
+type Checkpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their root causes are provisional.
+	PendingIncidents []*Record `protobuf:"bytes,1,rep,name=pending_incidents,json=pendingIncidents,proto3" json:"pending_incidents,omitempty"`
+	// Since when an open or pending incident has had no fault, by ID, in Unix time.
+	RecoveryTimesMs map[uint64]int64 `protobuf:"bytes,2,rep,name=recovery_times_ms,json=recoveryTimesMs,proto3" json:"recovery_times_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_history_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_vasterline_history_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Checkpoint) GetPendingIncidents() []*Record {
+	if x != nil {
+		return x.PendingIncidents
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRecoveryTimesMs() map[uint64]int64 {
+	if x != nil {
+		return x.RecoveryTimesMs
+	}
+	return nil
+}
+
 var File_vasterline_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_vasterline_history_v1_history_proto_rawDesc = "" +
@@ -336,7 +510,7 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"G\n" +
 	"\fPullResponse\x127\n" +
-	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\x8e\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\xa8\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
@@ -352,7 +526,28 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\fend_times_ms\x18\f \x03(\x03R\n" +
 	"endTimesMs\x12\x1a\n" +
 	"\bseverity\x18\n" +
-	" \x01(\x01R\bseverity2a\n" +
+	" \x01(\x01R\bseverity\x124\n" +
+	"\x06causes\x18\r \x03(\v2\x1c.vasterline.history.v1.CauseR\x06causes\x12\x1f\n" +
+	"\vcause_count\x18\x0e \x01(\rR\n" +
+	"causeCount\x12A\n" +
+	"\n" +
+	"checkpoint\x18\x0f \x01(\v2!.vasterline.history.v1.CheckpointR\n" +
+	"checkpoint\"\xe3\x01\n" +
+	"\x05Cause\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x17\n" +
+	"\ais_down\x18\x02 \x01(\bR\x06isDown\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1a\n" +
+	"\bseverity\x18\x04 \x01(\x01R\bseverity\x12\"\n" +
+	"\rstart_time_ms\x18\x05 \x01(\x03R\vstartTimeMs\x12(\n" +
+	"\x10observed_time_ms\x18\x06 \x01(\x03R\x0eobservedTimeMs\x12\x1b\n" +
+	"\thas_ended\x18\a \x01(\bR\bhasEnded\"\x80\x02\n" +
+	"\n" +
+	"Checkpoint\x12J\n" +
+	"\x11pending_incidents\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\x10pendingIncidents\x12b\n" +
+	"\x11recovery_times_ms\x18\x02 \x03(\v26.vasterline.history.v1.Checkpoint.RecoveryTimesMsEntryR\x0frecoveryTimesMs\x1aB\n" +
+	"\x14RecoveryTimesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012a\n" +
 	"\x0eHistoryService\x12O\n" +
 	"\x04Pull\x12\".vasterline.history.v1.PullRequest\x1a#.vasterline.history.v1.PullResponseB?Z=vasterline.dev/vasterline/api/vasterline/history/v1;historyv1b\x06proto3"
 
@@ -368,29 +563,36 @@ func file_vasterline_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_vasterline_history_v1_history_proto_rawDescData
 }
 
-var file_vasterline_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_vasterline_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_vasterline_history_v1_history_proto_goTypes = []any{
 	(*PullRequest)(nil),     // 0: vasterline.history.v1.PullRequest
 	(*Gap)(nil),             // 1: vasterline.history.v1.Gap
 	(*PullResponse)(nil),    // 2: vasterline.history.v1.PullResponse
 	(*Record)(nil),          // 3: vasterline.history.v1.Record
-	nil,                     // 4: vasterline.history.v1.PullRequest.SequencesEntry
-	(*v1.NetworkEvent)(nil), // 5: vasterline.v1.NetworkEvent
-	(*v1.Incident)(nil),     // 6: vasterline.v1.Incident
+	(*Cause)(nil),           // 4: vasterline.history.v1.Cause
+	(*Checkpoint)(nil),      // 5: vasterline.history.v1.Checkpoint
+	nil,                     // 6: vasterline.history.v1.PullRequest.SequencesEntry
+	nil,                     // 7: vasterline.history.v1.Checkpoint.RecoveryTimesMsEntry
+	(*v1.NetworkEvent)(nil), // 8: vasterline.v1.NetworkEvent
+	(*v1.Incident)(nil),     // 9: vasterline.v1.Incident
 }
 var file_vasterline_history_v1_history_proto_depIdxs = []int32{
-	4, // 0: vasterline.history.v1.PullRequest.sequences:type_name -> vasterline.history.v1.PullRequest.SequencesEntry
-	1, // 1: vasterline.history.v1.PullRequest.gaps:type_name -> vasterline.history.v1.Gap
-	3, // 2: vasterline.history.v1.PullResponse.records:type_name -> vasterline.history.v1.Record
-	5, // 3: vasterline.history.v1.Record.event:type_name -> vasterline.v1.NetworkEvent
-	6, // 4: vasterline.history.v1.Record.incident:type_name -> vasterline.v1.Incident
-	0, // 5: vasterline.history.v1.HistoryService.Pull:input_type -> vasterline.history.v1.PullRequest
-	2, // 6: vasterline.history.v1.HistoryService.Pull:output_type -> vasterline.history.v1.PullResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6,  // 0: vasterline.history.v1.PullRequest.sequences:type_name -> vasterline.history.v1.PullRequest.SequencesEntry
+	1,  // 1: vasterline.history.v1.PullRequest.gaps:type_name -> vasterline.history.v1.Gap
+	3,  // 2: vasterline.history.v1.PullResponse.records:type_name -> vasterline.history.v1.Record
+	8,  // 3: vasterline.history.v1.Record.event:type_name -> vasterline.v1.NetworkEvent
+	9,  // 4: vasterline.history.v1.Record.incident:type_name -> vasterline.v1.Incident
+	4,  // 5: vasterline.history.v1.Record.causes:type_name -> vasterline.history.v1.Cause
+	5,  // 6: vasterline.history.v1.Record.checkpoint:type_name -> vasterline.history.v1.Checkpoint
+	3,  // 7: vasterline.history.v1.Checkpoint.pending_incidents:type_name -> vasterline.history.v1.Record
+	7,  // 8: vasterline.history.v1.Checkpoint.recovery_times_ms:type_name -> vasterline.history.v1.Checkpoint.RecoveryTimesMsEntry
+	0,  // 9: vasterline.history.v1.HistoryService.Pull:input_type -> vasterline.history.v1.PullRequest
+	2,  // 10: vasterline.history.v1.HistoryService.Pull:output_type -> vasterline.history.v1.PullResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_history_v1_history_proto_init() }
@@ -404,7 +606,7 @@ func file_vasterline_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_history_v1_history_proto_rawDesc), len(file_vasterline_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

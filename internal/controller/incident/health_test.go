@@ -1,0 +1,42 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/solver"
+)
+
+func (s *scenario) setDrained(index int, isDrained bool) {
+	s.Topology.PoPs[index].Drained = isDrained
+	s.ApplyConfig()
+	s.Run(9 * time.Second)
+}
+
+func TestAnUndrainedPoPThatStaysDownIsAnOutage(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.setDrained(3, true)
+		s.setPoPState(3, solver.PathDown)
+		s.setDrained(3, false)
+		assert.Equal(t, []string{"PoP p3 is down"}, s.monitor.GetObservation().Health.Causes)
+	})
+}
+
+func TestThePoPFilterFindsAProviderOutage(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.failProvider(0, 10*time.Second)
+		assert.Len(t, Query{ListIncidentsRequest: &vasterlinev1.ListIncidentsRequest{Pop: "p3"}}.List(s.store).Incidents, 1)
+	})
+}
+
+func TestThePoPFilterCoversSitesBeyondTheSiteLimit(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		clear(s.uplinks[2:])
+		s.Run(10 * time.Second)
+		query := Query{ListIncidentsRequest: &vasterlinev1.ListIncidentsRequest{Pop: "p4", SiteLimit: 1}, TenantID: 1}
+		assert.Equal(t, []string{"site s2 is down; and 1 more"}, listCauses(query.List(s.store).Incidents))
+	})
+}
