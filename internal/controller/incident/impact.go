@@ -159,9 +159,10 @@ func (e evaluation) findFailedRoutes(failedPaths map[monitor.Subject]*ownedFault
 func (e evaluation) recordRouteImpact(site *monitor.Site, demand monitor.Demand, route *failedRoute) {
 	impact, class, owner := e.recordImpact(route.root, site, false), e.before.FindClass(uint32(demand.Class)), route.root.incident
 	// A site leaves a PoP whose routes are all impaired, and its traffic then belongs to another demand.
+	// If that PoP fails, the move belongs to its own incident.
 	later := findSite(e.after, site)
 	hasMoved := impact.MovedToPop == "" && later.LivePoP != site.LivePoP && later.IsSendingTo(later.LivePoP) && e.after.GetPoPName(later.LivePoP) != impact.Pop
-	if hasMoved {
+	if index, found := e.after.Topology.FindPoP(site.LivePoP); hasMoved && found && e.after.GetPoPState(index) == vasterlinev1.PopStatus_UP {
 		impact.MovedToPop, impact.Route = e.after.GetPoPName(later.LivePoP), nil
 	}
 	if impact.Route != nil && class.Priority <= impact.routePriority {
