@@ -7,7 +7,7 @@
   no longer had.
 - **Fix:** former PoPs stay, also in the stored assignment, until an assigned one works. The edge is not ready while it has only those. A
   PoP answers an edge whose link is down on any provider ID, as a drained path.
-- **Cost:** an edge that reaches no assigned PoP does not learn of the revocation of a former one.
+- **Cost:** an edge that reaches no other PoP does not learn of the revocation of a former one.
 - **Tests:** `TestEdgeKeepsFormerPoPsUntilANewOneWorks`, `TestEdgeReturnsAfterItsOnlyProviderWasReplaced`.
 
 ## Open

@@ -21,6 +21,7 @@ const (
 	// assignmentFile has the version of its format, the message vasterline.v1.Assignment, in its name.
 	assignmentFile       = "assignment.v1.json"
 	installRetryInterval = 10 * time.Second
+	storeTimeout         = time.Second
 )
 
 func saveAssignment(directory string, assignment *vasterlinev1.Assignment) error {
@@ -38,52 +39,115 @@ func loadLatestAssignment(config nodeconfig.Common) (*vasterlinev1.Assignment, e
 
 // assignmentInstaller installs and stores an edge's latest assignment, outside the forwarding path.
 type assignmentInstaller struct {
-	config        *nodeconfig.Edge
-	known         *knownPrefixes
-	submitRouting func(*hostroute.Config)
-	logger        *slog.Logger
-	latest        atomic.Pointer[vasterlinev1.Assignment]
-	changed       chan struct{}
+	config         *nodeconfig.Edge
+	known          *knownPrefixes
+	submitRouting  func(*hostroute.Config)
+	saveAssignment func(directory string, assignment *vasterlinev1.Assignment) error
+	logger         *slog.Logger
+	latest         atomic.Pointer[vasterlinev1.Assignment]
+	changed        chan struct{}
 	// unconfirmed is the assignment from the disk.
 	unconfirmed *vasterlinev1.Assignment
 }
 
 func newAssignmentInstaller(config *nodeconfig.Edge, known *knownPrefixes, submitRouting func(*hostroute.Config), logger *slog.Logger) *assignmentInstaller {
-	return &assignmentInstaller{config: config, known: known, submitRouting: submitRouting, logger: logger, changed: make(chan struct{}, 1)}
+	return &assignmentInstaller{
+		config: config, known: known, submitRouting: submitRouting, saveAssignment: saveAssignment, logger: logger, changed: make(chan struct{}, 1),
+	}
 }
 
 func (i *assignmentInstaller) submitAssignment(assignment *vasterlinev1.Assignment) {
 	i.latest.Store(assignment)
+	i.requestInstallation()
+}
+
+func (i *assignmentInstaller) requestInstallation() {
 	select {
 	case i.changed <- struct{}{}:
 	default:
 	}
 }
 
+// storeResult holds the known prefixes that a write has stored.
+type storeResult struct {
+	prefixes []netip.Prefix
+	err      error
+}
+
+// installAssignments writes on another goroutine, so that a disk that hangs delays no route.
 func (i *assignmentInstaller) installAssignments(ctx context.Context) {
-	var retry <-chan time.Time
-	for {
+	var retry, overdue <-chan time.Time
+	var routing *hostroute.Config
+	var installed, storing *vasterlinev1.Assignment
+	results := make(chan storeResult, 1)
+	install := func() {
+		var err error
+		installed = i.latest.Load()
+		if routing, err = buildRouting(i.config, installed, i.known); err != nil {
+			i.logger.Error("cannot install all of the assignment", "revision", installed.Revision, "error", err)
+		}
+		routing.IsUnconfirmed = installed == i.unconfirmed
+		i.submitRouting(routing)
+	}
+	for isStoreDue := false; ; {
 		select {
 		case <-i.changed:
+			install()
+			isStoreDue = true
 		case <-retry:
+			i.requestInstallation()
+		case <-overdue:
+			overdue = time.After(storeTimeout)
+			i.markUnstored(routing)
+		case result := <-results:
+			if i.known.markStored(result.prefixes); !isStoreDue || len(i.known.unstored) > 0 {
+				i.markUnstored(routing)
+			}
+			if result.err != nil {
+				i.logger.Error("cannot store the assignment; retrying", "revision", storing.GetRevision(), "error", result.err)
+				retry = time.After(installRetryInterval)
+			}
+			storing, overdue = nil, nil
 		case <-ctx.Done():
+			if storing != nil {
+				select {
+				case <-results:
+				case <-time.After(storeTimeout):
+				}
+			}
 			return
 		}
-		assignment := i.latest.Load()
-		routing, err := buildRouting(i.config, assignment, i.known)
-		routing.IsUnconfirmed = assignment == i.unconfirmed
-		i.submitRouting(routing)
-		if err = errors.Join(err, i.known.savePrefixes()); len(i.known.unstored) != len(routing.UnstoredPrefixes) {
-			updated := *routing
-			updated.UnstoredPrefixes = i.known.unstored
-			i.submitRouting(&updated)
-		}
-		// Without its PoPs and its hub, an edge could neither recover an emptied data directory nor fail closed.
-		if err := errors.Join(err, saveAssignment(i.config.CredentialsDirectory, assignment), saveAssignment(i.config.DataDirectory, assignment)); err != nil {
-			i.logger.Error("cannot install or store the assignment; retrying", "revision", assignment.Revision, "error", err)
-			retry = time.After(installRetryInterval)
+		if isStoreDue && storing == nil {
+			isStoreDue, storing, overdue = false, installed, time.After(storeTimeout)
+			var prefixes []netip.Prefix
+			if len(i.known.listUnstored()) > 0 {
+				prefixes = routing.KnownPrefixes
+			}
+			go i.storeAssignment(storing, prefixes, results)
 		}
 	}
+}
+
+// markUnstored submits routing again if the prefixes that the disk lacks have changed.
+func (i *assignmentInstaller) markUnstored(routing *hostroute.Config) {
+	unstored := i.known.listUnstored()
+	if slices.SortFunc(unstored, netip.Prefix.Compare); !slices.Equal(unstored, i.known.unstored) {
+		updated := *routing
+		i.known.unstored, updated.UnstoredPrefixes = unstored, unstored
+		i.submitRouting(&updated)
+	}
+}
+
+// storeAssignment leaves the known prefixes as they are if prefixes is nil.
+func (i *assignmentInstaller) storeAssignment(assignment *vasterlinev1.Assignment, prefixes []netip.Prefix, results chan<- storeResult) {
+	var err error
+	if prefixes != nil {
+		if err = i.known.savePrefixes(prefixes); err != nil {
+			prefixes = nil
+		}
+	}
+	// Without its PoPs and its hub, an edge could neither recover an emptied data directory nor fail closed.
+	results <- storeResult{prefixes, errors.Join(err, i.saveAssignment(i.config.CredentialsDirectory, assignment), i.saveAssignment(i.config.DataDirectory, assignment))}
 }
 
 // buildRouting adds the prefixes of assignment to known. With an error, the result lacks the invalid ones.

@@ -3,7 +3,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -23,7 +22,7 @@ type knownPrefixes struct {
 	directory string
 	// prefixes maps each to whether the file has it.
 	prefixes map[netip.Prefix]bool
-	// unstored are those that the last savePrefixes has failed to write.
+	// unstored are those that the kernel is asked to keep, because a write has failed or is overdue.
 	unstored []netip.Prefix
 }
 
@@ -42,7 +41,7 @@ func loadKnownPrefixes(directory string) (*knownPrefixes, error) {
 			err = fmt.Errorf("%s:%d: expected a prefix such as 10.1.0.0/16, found %.60q", path, index+1, line)
 		}
 	}
-	known.markStored()
+	known.markStored(known.listUnstored())
 	return known, err
 }
 
@@ -54,30 +53,26 @@ func (k *knownPrefixes) addPrefixes(prefixes ...netip.Prefix) {
 	}
 }
 
-func (k *knownPrefixes) savePrefixes() error {
-	k.unstored = nil
+func (k *knownPrefixes) listUnstored() (unstored []netip.Prefix) {
 	for prefix, isStored := range k.prefixes {
 		if !isStored {
-			k.unstored = append(k.unstored, prefix)
+			unstored = append(unstored, prefix)
 		}
 	}
-	if k.unstored == nil {
-		return nil
-	}
-	var content []byte
-	for _, prefix := range slices.SortedFunc(maps.Keys(k.prefixes), netip.Prefix.Compare) {
-		content = append(prefix.AppendTo(content), '\n')
-	}
-	if err := statefile.Write(k.directory, knownPrefixesFile, content); err != nil {
-		return err
-	}
-	k.markStored()
-	return nil
+	return unstored
 }
 
-func (k *knownPrefixes) markStored() {
-	k.unstored = nil
-	for prefix := range k.prefixes {
+// savePrefixes may run concurrently with the other methods.
+func (k *knownPrefixes) savePrefixes(prefixes []netip.Prefix) error {
+	var content []byte
+	for _, prefix := range slices.SortedFunc(slices.Values(prefixes), netip.Prefix.Compare) {
+		content = append(prefix.AppendTo(content), '\n')
+	}
+	return statefile.Write(k.directory, knownPrefixesFile, content)
+}
+
+func (k *knownPrefixes) markStored(prefixes []netip.Prefix) {
+	for _, prefix := range prefixes {
 		k.prefixes[prefix] = true
 	}
 }

@@ -35,8 +35,9 @@ type receiver struct {
 	moveEndsAt time.Duration
 	// pops holds the assigned PoPs, primary first, and then those that are being retired.
 	pops []*popLink
-	// formerPoPs are the PoPs that are being retired.
-	formerPoPs []*vasterlinev1.PopEndpoint
+	// formerPoPs are the PoPs that are being retired, and the previous addresses of assigned ones.
+	formerPoPs        []*vasterlinev1.PopEndpoint
+	formerPoPsCheckAt time.Duration
 	// unconfirmed is the PoP that becomes active at its next answer, or nil.
 	unconfirmed *popLink
 	portTimers  [wire.MaxUplinks]portTimer
@@ -69,6 +70,10 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 			if active := r.node.active.Load(); hint.Treatment&wire.StandbyTreatments == 0 || active != nil && active.id == sender.id {
 				r.node.treatments.applyHint(hint)
 			}
+			return drop.None
+		}
+		if _, keys, ok := wire.ParseMessage[wire.RevokedKeys](value); ok {
+			r.retireRevokedKeys(keys)
 			return drop.None
 		}
 		if chunk, data, ok := wire.ParseMessage[wire.AssignmentChunk](value); ok {
@@ -121,5 +126,5 @@ func (r *receiver) FinishBatch() time.Duration {
 		r.node.receivedCount.Add(r.writtenCount)
 		r.writtenCount = 0
 	}
-	return min(r.retirePoPs(), r.requestChunks(), r.changePorts(), r.updateTakeover())
+	return min(r.retirePoPs(), r.checkFormerPoPs(), r.requestChunks(), r.changePorts(), r.updateTakeover())
 }

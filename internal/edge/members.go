@@ -33,6 +33,7 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 				assigned.name = vasterlinev1.FormatNodeName(assigned.name, uint32(listed.Index))
 			}
 		}
+		assigned.setEndpoint(r.node.mesh.Now(), endpoint, &listed.PeerConfig)
 		assigned.members, assigned.config, assigned.isDrained, assigned.retireAt = group, listed.PeerConfig, endpoint.GetDrained(), link.Never
 		if !assigned.isDrained {
 			assigned.drainedAt = 0

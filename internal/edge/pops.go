@@ -42,6 +42,10 @@ type popLink struct {
 	// retireAt is link.Never while the PoP is in the assignment.
 	retireAt time.Duration
 	download download
+	// endpoint is the source of config.
+	endpoint *vasterlinev1.PopEndpoint
+	// fallback is nil once the addresses of config have worked.
+	fallback *fallbackAddresses
 
 	view          wire.EdgeView
 	sentStatus    wire.EdgeStatus
@@ -154,7 +158,6 @@ func (r *receiver) updateProfiles(active *popLink) {
 // ingress PoPs deliver through them until they know that the new sessions exist.
 func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 	r.node.setSitePrefixes(assignment)
-	defer r.updateFormerPoPs(slices.Concat(r.assignment.GetPops(), r.formerPoPs))
 	previous := r.pops
 	if pops := assignment.GetPops(); len(previous) > 0 && len(pops) > 0 && pops[0].GetId() != previous[0].id {
 		r.moveEndsAt = r.Now() + wire.MoveOverlap
@@ -171,6 +174,7 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 		}
 	}
 	r.pops = append(r.pops, previous...)
+	r.updateFormerPoPs()
 	r.node.publishedPoPs.Store(new(slices.Clone(r.pops)))
 	r.selectPoP()
 }
@@ -197,7 +201,7 @@ func (r *receiver) retirePoPs() time.Duration {
 		r.node.isStranded.Store(isStranded)
 	}
 	if len(r.pops) != previousCount {
-		r.updateFormerPoPs(r.formerPoPs)
+		r.updateFormerPoPs()
 		r.publishAssignment()
 		r.node.publishedPoPs.Store(new(slices.Clone(r.pops)))
 		r.selectPoP()

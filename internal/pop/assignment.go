@@ -39,6 +39,9 @@ type assignmentCache struct {
 
 // handleAssignmentRequest builds documents off the worker, because a tenant can have millions of prefixes.
 func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer, encoded []byte) drop.Reason {
+	if query, keys, ok := wire.ParseMessage[wire.KeyQuery](encoded); ok {
+		return w.answerKeyQuery(peer, query, keys)
+	}
 	request, options, ok := wire.ParseMessage[wire.AssignmentRequest](encoded)
 	config := w.config
 	site, edge := config.policy.Site(attached.id), attached.edges.findEdge(peer)

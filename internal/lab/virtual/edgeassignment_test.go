@@ -36,8 +36,9 @@ func TestEdgeLearnsFromItsOtherPoPThatAChangeWasUndone(t *testing.T) {
 	})
 }
 
-// restartStoredEdge starts an edge from its last assignment, as the daemon does.
-func (b *backbone) restartStoredEdge(index int) {
+// restartStoredEdge starts the edge of site 0 from its last assignment, as the daemon does.
+func (b *backbone) restartStoredEdge() {
+	const index = 0
 	process := b.sites[index]
 	process.stop()
 	process.queue = tun.NewMemoryQueue(func(packet []byte) { b.receivePacket(index, packet) })
@@ -66,7 +67,7 @@ func TestEdgeKeepsFormerPoPsUntilANewOneWorks(t *testing.T) {
 		b.pops[1].stop()
 		b.assignPoPs(b.pops[1].object.GetName())
 		require.False(b.t, site.node.IsReady())
-		b.restartStoredEdge(0)
+		b.restartStoredEdge()
 		b.assignPoPs(b.pops[2].object.GetName())
 		require.True(b.t, site.node.IsReady())
 		require.Empty(b.t, site.assignment.Load().GetFormerPops())
@@ -82,7 +83,7 @@ func TestEdgeReturnsAfterItsOnlyProviderWasReplaced(t *testing.T) {
 			endpoint.Ports[0].ProviderId = wire.MaxProviders - 1
 		}
 		b.sites[0].assignment.Store(stored)
-		b.restartStoredEdge(0)
+		b.restartStoredEdge()
 		flows := []*flow{b.startFlow(voice, 0, 1), b.startFlow(voice, 1, 0)}
 		b.assertNoLoss(observeFlows(flows, 5*time.Second, func() {}))
 	})
@@ -112,7 +113,7 @@ func TestEdgeReturnsAfterAllItsPoPsGotNewKeys(t *testing.T) {
 		b.putObjects(v1.NewObject(b.pops[0].object))
 		b.startPoP(0)
 		time.Sleep(convergenceTime)
-		b.restartStoredEdge(0)
+		b.restartStoredEdge()
 		knownbug.ExpectFailure(b.t, "journal/bug-edge-stranded.md", knownbug.Deterministic, func(t require.TestingT) {
 			require.True(t, b.sites[0].node.IsReady())
 		})
@@ -126,5 +127,41 @@ func TestEdgeLearnsWhichPrefixesItBacksUp(t *testing.T) {
 		b.putObjects(v1.NewObject(b.sites[0].object))
 		time.Sleep(5 * time.Second)
 		require.Equal(b.t, b.sites[1].object.GetPrefixes(), b.sites[0].assignment.Load().GetBackupPrefixes())
+	})
+}
+
+func TestEdgeDropsFormerPoPWhenItIsRevoked(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3}, func(b *backbone) {
+		site := b.sites[0]
+		b.assignPoPs(b.pops[0].object.GetName())
+		site.object.Pops = []string{b.pops[1].object.GetName()}
+		b.putObjects(v1.NewObject(site.object))
+		time.Sleep(5 * time.Second)
+		require.Len(b.t, site.node.DescribeLinks(), 2)
+		b.pops[0].stop()
+		revoked := proto.CloneOf(b.pops[0].object)
+		revoked.Identity = nil
+		b.putObjects(v1.NewObject(revoked))
+		time.Sleep(2 * time.Second)
+		require.Len(b.t, site.node.DescribeLinks(), 1)
+	})
+}
+
+func TestEdgeOutlastsWrongAddressesOfItsPoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3}, func(b *backbone) {
+		b.assignPoPs(b.pops[0].object.GetName())
+		wrong := proto.CloneOf(b.pops[0].object)
+		for _, port := range wrong.GetPorts() {
+			port.Address = port.GetAddress()[:len(port.GetAddress())-1]
+		}
+		b.putObjects(v1.NewObject(wrong))
+		time.Sleep(20 * time.Second)
+		b.restartStoredEdge()
+		b.putObjects(v1.NewObject(b.pops[0].object))
+		time.Sleep(40 * time.Second)
+		require.True(b.t, b.sites[0].node.IsReady())
+		require.Empty(b.t, b.sites[0].assignment.Load().GetFormerPops())
 	})
 }
