@@ -97,12 +97,31 @@ func newDeleteCommand() *cobra.Command {
 		if len(*paths) == 0 || len(call.arguments) > 0 {
 			return errors.New("expected either KIND NAME... or -f FILE")
 		}
-		err := b.readFiles(ctx, *paths, call.stdin)
+		if err := b.readFiles(ctx, *paths, call.stdin); err != nil {
+			return err
+		}
 		for _, object := range b.files.Objects {
 			b.addOperation(vasterlinev1.NewDelete(object.GetKindAndName()))
 		}
-		return err
+		return checkOwners(ctx, call, b.files.Objects)
 	})
+}
+
+// checkOwners fails if one of objects names a tenant that does not own the stored object of its name.
+func checkOwners(ctx context.Context, call *apiCall, objects []*vasterlinev1.Object) error {
+	owners := map[[2]string]string{}
+	for _, object := range objects {
+		kind, name := object.GetKindAndName()
+		owners[[2]string{kind, name}] = object.GetOwner()
+	}
+	stored, err := call.List(ctx, &vasterlinev1.ListRequest{})
+	for _, object := range stored {
+		kind, name := object.GetKindAndName()
+		if expected := owners[[2]string{kind, name}]; expected != "" && expected != object.GetOwner() {
+			return fmt.Errorf("%s %q has tenant %q, but the file names tenant %q; nothing was deleted", kind, name, object.GetOwner(), expected)
+		}
+	}
+	return err
 }
 
 func newRevokeCommand() *cobra.Command {

@@ -69,7 +69,11 @@ func (t *transaction) putObject(key objectKey, object, stored *vasterlinev1.Obje
 	if pop := object.GetPop(); pop != nil {
 		pop.Identity = stored.GetIdentity()
 		pop.Drained = pop.Drained || stored.GetPop().GetDrained()
-		for _, port := range pop.Ports {
+		for index, port := range pop.Ports {
+			field := formatElement("ports", index) + ".path_capacity_mbps"
+			if err := validateRange(field, cmp.Or(port.PathCapacityMbps, minRateMbps), minRateMbps, maxRateMbps); err != nil && t.base.getRulesVersion() >= thirdReleaseRules {
+				return err
+			}
 			port.Drained = port.Drained || findPort(stored.GetPop(), port.Provider).GetDrained()
 		}
 	}

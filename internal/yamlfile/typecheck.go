@@ -141,7 +141,9 @@ func (c *typeChecker) checkValue(node *yaml.Node, target reflect.Type, keyPath s
 			return c.document.newError(node, keyPath, "%.80q has a leading zero, which can mean octal in YAML; remove the zero", node.Value)
 		}
 		// Templates often quote numbers and booleans.
-		node.Tag, node.Style = "", 0
+		if node.Tag, node.Style = "", 0; node.ShortTag() == "!!null" {
+			return c.document.newError(node, keyPath, "expected %s, found %.80q", describeType(value.Elem()), node.Value)
+		}
 	}
 	err := node.Decode(value.Interface())
 	_, isCustom := reflect.TypeAssert[yaml.Unmarshaler](value)
