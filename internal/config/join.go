@@ -29,7 +29,7 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 	}
 	key := t.next.parseNodeKey(subject.Kind, subject.Name)
 	key.hasIndex = true
-	if err := t.checkEdgeReplacement(key); err != nil {
+	if err := t.next.CheckEdgeReplacement(t.actor); err != nil && t.base.getRulesVersion() >= secondReleaseRules {
 		return err
 	}
 	// Revoking first gives a new node ID even to a node that kept its key.
@@ -49,10 +49,11 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 	return nil
 }
 
-// checkEdgeReplacement keeps a join that was meant to add an edge from evicting the one that runs.
-func (t *transaction) checkEdgeReplacement(key nodeKey) *Error {
+// CheckEdgeReplacement keeps a join that was meant to add an edge from evicting the one that runs.
+func (s *State) CheckEdgeReplacement(joinToken *vasterlinev1.Token) *Error {
+	key := s.parseNodeKey(joinToken.Subject.Kind, joinToken.Subject.Name)
 	kind, name := key.getKindAndName()
-	if kind != vasterlinev1.KindSite || t.next.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || t.actor.ReplacesEdge || t.base.getRulesVersion() < secondReleaseRules {
+	if kind != vasterlinev1.KindSite || s.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || joinToken.ReplacesEdge {
 		return nil
 	}
 	return newError(connect.CodeAlreadyExists,
@@ -65,6 +66,9 @@ func (t *transaction) recordReplicaRemoval(name string, nodeID uint64) *Error {
 		return newNotFoundError(vasterlinev1.KindReplica, name)
 	}
 	t.result.NodeId = nodeID
+	if t.base.getRulesVersion() >= thirdReleaseRules {
+		t.next.tokens.Delete(formatJoinTokenName(vasterlinev1.KindReplica, name))
+	}
 	t.recordAction(actionDelete, vasterlinev1.KindReplica, name, "")
 	return requireRole(t.actor, vasterlinev1.Token_ADMIN)
 }

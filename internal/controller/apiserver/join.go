@@ -53,6 +53,9 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 		if err := s.requireJoinedPop(ctx, name); err != nil {
 			return nil, err
 		}
+		if err := s.checkEdgeReplacement(ctx); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.proposeCommand(ctx, joinRoles, command)
 	if err != nil {
@@ -98,6 +101,22 @@ func verifyJoinSecret(request *connect.Request[vasterlinev1.JoinRequest]) error 
 	}
 	return connect.NewError(connect.CodeUnauthenticated,
 		fmt.Errorf("the join token was already used; repeating its join requires the header %s, whose SHA-256 is request_id", client.JoinSecretHeader))
+}
+
+// checkEdgeReplacement makes the check that the state machine omits while a replica runs version 0.1.0.
+func (s *server) checkEdgeReplacement(ctx context.Context) error {
+	if s.Machine.State().Inventory() != nil {
+		return nil
+	}
+	if err := s.Store.Barrier(ctx); err != nil {
+		return err
+	}
+	if state, token, err := s.authorizeLocally(ctx, joinRoles); err == nil {
+		if rejection := state.CheckEdgeReplacement(token); rejection != nil {
+			return rejection
+		}
+	}
+	return nil
 }
 
 // requireJoinedPop rejects a join that would give an edge no PoP's key. Edges learn of changes only from
