@@ -18,3 +18,13 @@ func TestFastClockPrunesNoValidToken(t *testing.T) {
 		require.NotNil(t, c.machine.State().FindToken(id))
 	})
 }
+
+func TestSlowClockAcceptsNoExpiredToken(t *testing.T) {
+	c := newTestClient(t)
+	joiner := c.mustCreateToken(formatJoinToken("site", "acme-1"))
+	joiner.now = new(*c.now)
+	*c.now = c.now.Add(defaultJoinTokenLifetime)
+	c.mustApply(`operations {put {tenant {name: "initech"}}}`)
+	_, err := joiner.joinNode("r", 1, nil)
+	knownbug.ExpectFailure(t, "journal/bug-fast-clock-prunes-tokens.md", knownbug.Deterministic, func(t require.TestingT) { require.Error(t, err) })
+}
