@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -13,7 +14,8 @@ import (
 const (
 	defaultPageSize = 1_000
 	maxPageSize     = 20_000
-	maxPageBytes    = 4 << 20
+	// maxPageBytes leaves room for the other fields within gRPC's default receive limit.
+	maxPageBytes = 4<<20 - 1<<10
 )
 
 // GetObject returns an object. One that reader may not see does not exist.
@@ -58,12 +60,13 @@ func (s *State) ListObjects(reader *vasterlinev1.Token, request *vasterlinev1.Li
 		if !isVisible(reader, object) {
 			continue
 		}
-		if len(page.Objects) == pageSize || pageBytes >= maxPageBytes {
+		pageBytes += 1 + protowire.SizeBytes(proto.Size(object))
+		if len(page.Objects) == pageSize || pageBytes > maxPageBytes {
 			kind, name := object.GetKindAndName()
 			page.NextPageToken = kind + "/" + name
 			break
 		}
-		page.Objects, pageBytes = append(page.Objects, object), pageBytes+proto.Size(object)
+		page.Objects = append(page.Objects, object)
 	}
 	return page, nil
 }

@@ -40,7 +40,7 @@ func TestConfigurationCannotOutgrowASnapshot(t *testing.T) {
 
 	page, err := c.machine.State().ListObjects(c.token, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindPolicy})
 	require.NoError(t, err)
-	assert.Len(t, page.Objects, 10)
+	assert.Len(t, page.Objects, 9)
 	assert.NotEmpty(t, page.NextPageToken)
 
 	undo := c.useFirstRules()
