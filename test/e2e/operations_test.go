@@ -72,7 +72,7 @@ func TestRestoreLosesNoPacketAndRaisesEpochs(t *testing.T) {
 // The units change the owner of only the role's own directory.
 func TestServiceUserReachesTheFilesOfANewNode(t *testing.T) {
 	c := newCluster(t, ipv4Underlay)
-	for umask, expected := range map[string]string{"022": "644 755 700 700", "077": "644 700 700 700"} {
+	for umask, expected := range map[string]string{"022": "644 755 700 700", "077": "644 755 700 700"} {
 		assert.Equal(t, expected, c.backbone.requireScript(`cd %s; umask %s
 			%s controller init --address 192.0.2.1:7400 --config node.yaml --data-directory lib/role/data --credentials-directory lib/role/keys >/dev/null
 			stat --format %%a node.yaml lib lib/role/* | xargs`, t.TempDir(), umask, binaryPath))
