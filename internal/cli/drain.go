@@ -57,6 +57,8 @@ func describeDrain(pop *vasterlinev1.PopStatus, name, provider string) string {
 		return "stopping would cut off the WireGuard sites " + abbreviateList(drain.StrandedSites, 20) + "; give each another endpoint"
 	case len(drain.DependentSites) > 0:
 		return "no undrained PoP or member reports the sites " + abbreviateList(drain.DependentSites, 20) + traffic
+	case drain.PendingPopCount == 0 && drain.RouteCount == 0 && drain.IsPortInUse:
+		return "customer packets still use the port; if a site or PoP has no other working one, drain the whole PoP"
 	case drain.PendingPopCount == 0 && drain.RouteCount == 0:
 		return "sites are leaving" + traffic
 	}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (s Selection) IsUnresponsive() bool { return s&selectionUnresponsive != 0 }
 // IsProbeOverdue reports whether the peer's scheduled probes are overdue on at least two paths that are not down.
 func (s Selection) IsProbeOverdue() bool { return s&selectionProbeOverdue != 0 }
 
-// GetBestProviders returns the providers whose paths are in State.
+// GetBestProviders returns the providers whose paths rank first. They are in State.
 func (s Selection) GetBestProviders() ProviderSet { return ProviderSet(s) }
 
 // SelectProvider returns preferred, unless another path has a better state. Otherwise it returns
@@ -102,19 +103,19 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	}
 	first := l.findBestPath(now, incumbent, 0)
 	second := cmp.Or(l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), 1<<first.provider), first)
-	state, next := l.getState(now, first), Never
+	state, bestRank, next := l.getState(now, first), l.rankPath(now, first), Never
 	var acceptable, mtuLimited, split, held, delivering, overdue ProviderSet
 	for _, current := range l.paths {
 		currentState := l.getState(now, current)
 		if currentState > health.Suspect {
 			delivering.Add(current.provider)
 		}
-		switch currentState {
-		case state:
+		switch {
+		case l.rankPath(now, current) == bestRank:
 			acceptable.Add(current.provider)
-		case health.Recovering:
+		case currentState == health.Recovering:
 			held.Add(current.provider)
-		case health.MTULimited:
+		case currentState == health.MTULimited:
 			if l.getPreferenceReason(now, current) >= health.MissedProbe {
 				split.Add(current.provider)
 			}
@@ -153,6 +154,15 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	return next
 }
 
+// rankPath orders paths by state, except that a drained one follows all that deliver as well. Its port may be stopped at any time.
+func (l *Link) rankPath(now time.Duration, p *path) uint64 {
+	state, drainRank := l.getState(now, p), uint64(math.MaxUint32)
+	if p.isDrained && state > health.Suspect {
+		drainRank = 0
+	}
+	return uint64(min(state, health.Recovering))<<40 | drainRank<<8 | uint64(state)
+}
+
 // findBestPath returns nil if all paths are excluded.
 func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, excluded ProviderSet) (best *path) {
 	if !excluded.Contains(incumbent) {
@@ -167,9 +177,9 @@ func (l *Link) findBestPath(now time.Duration, incumbent wire.ProviderID, exclud
 		if best.provider == incumbent {
 			requiredGain = reselectionGain
 		}
-		state, bestState := l.getState(now, candidate), l.getState(now, best)
-		if state > bestState ||
-			state == bestState && state != health.Down && best.delay.getBase().Sub(candidate.delay.getBase()) > requiredGain {
+		rank, bestRank := l.rankPath(now, candidate), l.rankPath(now, best)
+		if rank > bestRank ||
+			rank == bestRank && candidate.isAlive() && best.delay.getBase().Sub(candidate.delay.getBase()) > requiredGain {
 			best = candidate
 		}
 	}

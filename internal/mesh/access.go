@@ -26,6 +26,7 @@ func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Pa
 	if extraCount > 0 {
 		w.TagPacket(&record.Packet)
 	}
+	w.RecordProviderUse(selection, selection.SelectProvider(wire.AnyProvider, 0))
 	var used link.ProviderSet
 	for copyNumber := range uint8(1 + extraCount) {
 		provider := selection.SelectProvider(wire.AnyProvider, copyNumber%2)
@@ -54,6 +55,7 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 	}
 	w.TagPacket(&packet)
 	record, provider := wire.AccessPacket{Treatment: treatment, Packet: packet}, selection.SelectProvider(wire.AnyProvider, 0)
+	w.RecordProviderUse(selection, provider)
 	w.writePacket(first, provider, &record, true)
 	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record, true)
 }

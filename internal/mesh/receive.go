@@ -133,7 +133,7 @@ func (w *Worker) receiveData(run *receiveRun, size int, decoded *decodedDatagram
 		run.isShed = w.shouldShed(run.session, *header)
 	}
 	request := max(header.AckRequest, reception.Header.AckRequest)
-	reception.Header = *header
+	reception.Header, w.arrivalProvider = *header, header.Provider
 	reception.Header.AckRequest = request
 	reception.DatagramCount++
 	reception.MissingCount += missingCount

@@ -90,7 +90,11 @@ type Worker struct {
 	decoder decoder
 	// payloadKeys is set while a record is handled whose payload a decoder has verified with it.
 	payloadKeys *session.Session
-	batches     batchSet
+	// arrivalProvider is that of the record being handled.
+	arrivalProvider wire.ProviderID
+	// usedProviders is the next result of TakeUsedProviders.
+	usedProviders link.ProviderSet
+	batches       batchSet
 	// openBatch has the record between BeginRecord and EndRecord, unless that is for another worker.
 	openBatch     *outboundBatch
 	messages      []udpio.Message

@@ -5,6 +5,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"
@@ -47,11 +48,12 @@ func getTreatment(service wire.Service, copyCount int) wire.Treatment {
 }
 
 // handleSitePacket is the ingress. The tenant comes from the session, never from the packet.
-func (w *worker) handleSitePacket(source *attachedSite, value []byte) drop.Reason {
+func (w *worker) handleSitePacket(source *attachedSite, peer *mesh.Peer, value []byte) drop.Reason {
 	record, ok := wire.ParseAccessPacket(value)
 	if !ok {
 		return drop.Malformed
 	}
+	w.RecordArrival(peer, record.Tag.IsSet())
 	if !source.received.AcceptTag(record.Tag) {
 		return drop.SecondCopy
 	}

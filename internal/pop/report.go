@@ -24,8 +24,11 @@ const (
 type reporter struct {
 	changes     chan struct{}
 	copiedNodes atomic.Pointer[[]string]
-	mutex       sync.Mutex
-	packetRate  rateMeter
+	// drainedPortUsedAt is when each port last carried a customer packet while it was drained, or 0.
+	drainedPortUsedAt [wire.MaxProviders]atomic.Int64
+
+	mutex      sync.Mutex
+	packetRate rateMeter
 	// busyAt is the time of the last report that found new packets.
 	busyAt    time.Duration
 	portBytes [wire.MaxProviders]byteCounts
@@ -77,6 +80,8 @@ func (n *Node) BuildReport() *controlv1.Report {
 	for provider := range config.ports.Providers.All() {
 		ports[provider].Provider, ports[provider].Down = uint32(provider), n.mesh.Monitor.IsPortDown(provider)
 		ports[provider].MeasuredOutboundCapacityBps, ports[provider].MeasuredInboundCapacityBps = n.capacity.GetPortCapacities(provider)
+		usedAt := time.Duration(n.reporter.drainedPortUsedAt[provider].Load())
+		ports[provider].IsUsedWhileDrained = usedAt != 0 && now-usedAt < minIdleTime
 		report.Ports = append(report.Ports, &ports[provider])
 	}
 	n.describeMember(now, report)

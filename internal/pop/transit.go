@@ -9,14 +9,17 @@ import (
 )
 
 // handleRouted processes a record from another PoP.
-func (w *worker) handleRouted(sender *neighbor, value []byte) drop.Reason {
+func (w *worker) handleRouted(sender *memberLink, value []byte) drop.Reason {
 	header, payload, ok := wire.ParseRouteHeader(value)
 	switch {
 	case !ok || len(payload) > wire.DestinationSize+wire.MaxTaggedPacketSize+wire.TagSize:
 		return drop.Malformed
-	case !w.validateSegments(sender, header):
+	case !w.validateSegments(sender.pop, header):
 		return drop.InvalidSegmentList
-	case header.Index() == header.SegmentCount()-1:
+	case header.Kind() == wire.PayloadPacket:
+		w.RecordArrival(sender.peer, header.Copy() != 0)
+	}
+	if header.Index() == header.SegmentCount()-1 {
 		return w.terminateRoute(header, payload)
 	}
 	return w.forwardRouted(header, value)
@@ -87,6 +90,8 @@ func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	}
 	if header.Kind() != wire.PayloadPacket {
 		next.verifyPath(w.Now(), provider)
+	} else if header.Copy() == 0 {
+		w.RecordProviderUse(selection, provider)
 	}
 	return mesh.Hop{
 		Peer:        next.peer,

@@ -86,7 +86,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 	case *memberLink:
 		switch recordType {
 		case wire.RecordRouted:
-			return w.handleRouted(sender.pop, value)
+			return w.handleRouted(sender, value)
 		case wire.RecordMessage:
 			return w.handleMemberMessage(sender, value)
 		case wire.RecordLoadTest:
@@ -102,7 +102,7 @@ func (w *worker) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, value
 	case *attachedSite:
 		switch recordType {
 		case wire.RecordPacket:
-			return w.handleSitePacket(sender, value)
+			return w.handleSitePacket(sender, peer, value)
 		case wire.RecordMessage:
 			return w.handleAssignmentRequest(sender, peer, value)
 		case wire.RecordStatus:
@@ -171,6 +171,9 @@ func (w *worker) FinishBatch() time.Duration {
 		w.counters[index].publish()
 	}
 	w.demotedCounter.publish()
+	for provider := range (w.TakeUsedProviders() & w.config.ports.Drained).All() {
+		w.node.reporter.drainedPortUsedAt[provider].Store(int64(w.Now()))
+	}
 	w.usage.Publish()
 	wakeAt := min(w.sendDelayedPackets(), w.foldDueReceptions())
 	if w != w.node.workers[0] {

@@ -1157,14 +1157,16 @@ type DrainProgress struct {
 	RouteCount uint32 `protobuf:"varint,1,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
 	// Running PoPs that have not yet installed the revision or the routes of the drain.
 	PendingPopCount uint32 `protobuf:"varint,2,opt,name=pending_pop_count,json=pendingPopCount,proto3" json:"pending_pop_count,omitempty"`
-	// Both counts are 0, both lists are empty and, for a PoP or member, each machine is down or reports no customer packets.
+	// Both counts are 0, both lists are empty, and each machine is down or reports no customer packets on what is drained.
 	SafeToStop bool `protobuf:"varint,3,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
 	// Names of the WireGuard sites that stopping would cut off.
 	StrandedSites []string `protobuf:"bytes,4,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
 	// Names of the sites that no undrained PoP or member reports, and that a drained or unreachable one may carry.
 	DependentSites []string `protobuf:"bytes,5,rep,name=dependent_sites,json=dependentSites,proto3" json:"dependent_sites,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Customer packets have depended on the port in the last 2 s, because a link has no better one.
+	IsPortInUse   bool `protobuf:"varint,6,opt,name=is_port_in_use,json=isPortInUse,proto3" json:"is_port_in_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainProgress) Reset() {
@@ -1230,6 +1232,13 @@ func (x *DrainProgress) GetDependentSites() []string {
 		return x.DependentSites
 	}
 	return nil
+}
+
+func (x *DrainProgress) GetIsPortInUse() bool {
+	if x != nil {
+		return x.IsPortInUse
+	}
+	return false
 }
 
 type ListPathsRequest struct {
@@ -2709,7 +2718,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x05drain\x18\x05 \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\"O\n" +
 	"\vUtilization\x12\x1b\n" +
 	"\trate_mbps\x18\x01 \x01(\x01R\brateMbps\x12#\n" +
-	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"\xce\x01\n" +
+	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"\xf3\x01\n" +
 	"\rDrainProgress\x12\x1f\n" +
 	"\vroute_count\x18\x01 \x01(\rR\n" +
 	"routeCount\x12*\n" +
@@ -2717,7 +2726,8 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\x03 \x01(\bR\n" +
 	"safeToStop\x12%\n" +
 	"\x0estranded_sites\x18\x04 \x03(\tR\rstrandedSites\x12'\n" +
-	"\x0fdependent_sites\x18\x05 \x03(\tR\x0edependentSites\".\n" +
+	"\x0fdependent_sites\x18\x05 \x03(\tR\x0edependentSites\x12#\n" +
+	"\x0eis_port_in_use\x18\x06 \x01(\bR\visPortInUse\".\n" +
 	"\x10ListPathsRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\"^\n" +
 	"\x11ListPathsResponse\x12\x12\n" +

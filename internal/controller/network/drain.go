@@ -68,13 +68,16 @@ func buildMemberDrainProgress(snapshot *planner.Snapshot, index int, members []*
 		}
 		report := snapshot.MemberReports[id][member.Index]
 		isIdle = isIdle && showsDrain(snapshot, report) && (provider != wire.AnyProvider || report.CustomerPacketsPerSecond == 0)
+		for _, port := range report.GetPorts() {
+			progress.IsPortInUse = progress.IsPortInUse || port.Provider == uint32(provider) && port.IsUsedWhileDrained
+		}
 		for _, site := range report.GetStrandedSites() {
 			if provider == wire.AnyProvider || site.Provider == uint32(provider) {
 				progress.StrandedSites = append(progress.StrandedSites, site.Name)
 			}
 		}
 	}
-	progress.SafeToStop = isIdle && len(progress.StrandedSites)+len(progress.DependentSites) == 0
+	progress.SafeToStop = isIdle && !progress.IsPortInUse && len(progress.StrandedSites)+len(progress.DependentSites) == 0
 	return progress
 }
 

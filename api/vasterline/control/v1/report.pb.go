@@ -1014,8 +1014,10 @@ type PortReport struct {
 	// 0 unless measured below the declared capacity.
 	MeasuredOutboundCapacityBps uint64 `protobuf:"varint,5,opt,name=measured_outbound_capacity_bps,json=measuredOutboundCapacityBps,proto3" json:"measured_outbound_capacity_bps,omitempty"`
 	MeasuredInboundCapacityBps  uint64 `protobuf:"varint,6,opt,name=measured_inbound_capacity_bps,json=measuredInboundCapacityBps,proto3" json:"measured_inbound_capacity_bps,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The port is drained, and a customer packet on an access or backbone link has depended on it in the last 2 s.
+	IsUsedWhileDrained bool `protobuf:"varint,7,opt,name=is_used_while_drained,json=isUsedWhileDrained,proto3" json:"is_used_while_drained,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PortReport) Reset() {
@@ -1088,6 +1090,13 @@ func (x *PortReport) GetMeasuredInboundCapacityBps() uint64 {
 		return x.MeasuredInboundCapacityBps
 	}
 	return 0
+}
+
+func (x *PortReport) GetIsUsedWhileDrained() bool {
+	if x != nil {
+		return x.IsUsedWhileDrained
+	}
+	return false
 }
 
 // Demand is the traffic that sites offer for one egress PoP and class, before any limit.
@@ -1261,7 +1270,7 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\x15measured_capacity_bps\x18\x04 \x01(\x04R\x13measuredCapacityBps\x12&\n" +
 	"\x0fdelay_excess_us\x18\b \x01(\rR\rdelayExcessUs\x12\x1b\n" +
 	"\tjitter_us\x18\f \x01(\rR\bjitterUs\x12\x19\n" +
-	"\bloss_ppm\x18\r \x01(\rR\alossPpm\"\x82\x02\n" +
+	"\bloss_ppm\x18\r \x01(\rR\alossPpm\"\xb5\x02\n" +
 	"\n" +
 	"PortReport\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\x12\n" +
@@ -1269,7 +1278,8 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\bsent_bps\x18\x03 \x01(\x04R\asentBps\x12!\n" +
 	"\freceived_bps\x18\x04 \x01(\x04R\vreceivedBps\x12C\n" +
 	"\x1emeasured_outbound_capacity_bps\x18\x05 \x01(\x04R\x1bmeasuredOutboundCapacityBps\x12A\n" +
-	"\x1dmeasured_inbound_capacity_bps\x18\x06 \x01(\x04R\x1ameasuredInboundCapacityBps\"\xa4\x01\n" +
+	"\x1dmeasured_inbound_capacity_bps\x18\x06 \x01(\x04R\x1ameasuredInboundCapacityBps\x121\n" +
+	"\x15is_used_while_drained\x18\a \x01(\bR\x12isUsedWhileDrained\"\xa4\x01\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06egress\x18\x01 \x01(\rR\x06egress\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1f\n" +
