@@ -49,7 +49,4 @@ costs a large message about two round trips. With it, reports are delayed by 237
   its port is down, so it now asks for copies in both directions for 1 s. Each message then takes one one-way
   delay (`TestOutageReportAndRepairNeedNoRetransmission`, which fails without the change).
 
-## Open
-
-The header is not authenticated, so a hostile provider could forge acknowledgements and keep large packets on
-a path that it drops. A MAC under a key exported from the TLS session would end that after the handshake.
+The header later got a MAC: see [bug-provider-stalls-control.md](bug-provider-stalls-control.md).

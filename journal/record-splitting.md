@@ -59,4 +59,4 @@ covers the headers and control records, and a CRC-32 of everything.
 That saves about 0.3 µs per pass, which should be 8 to 13% of transit. **The chain benchmark could not show it:** at
 500,000 packets a second, transit gave 1,302,000 (1,262,000–1,395,000) per CPU-second with the checksum and 1,260,000
 (1,117,000–1,430,000) without, and TCP's ranges overlapped too. The cost is that someone on the path can change a payload so that
-its checksum stays. The egress still discards the packet, but no path is blamed.
+its checksum stays. The egress still discards the packet, but no path is blamed. For that reason the full tag [returned](bug-unblamed-corruption.md).

@@ -31,13 +31,20 @@ var summaryPadding [128]byte
 
 // splitDatagram returns the associated data of datagram, and the part that ends with its tag.
 //
-// Between PoPs the tag covers all that the next PoP acts on. Of sealed payloads, which the egress
-// authenticates, it covers only a checksum, so that corruption counts as loss on the path where it
-// happens and transit still pays no cipher cost per byte (journal/record-splitting.md).
-func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associated, sealed []byte) {
-	if protection == Encrypted {
+// The tag covers every byte, so that a changed payload counts as loss on the path where it was changed.
+func (s *Session) splitDatagram(protection Protection, datagram []byte, scratch *Scratch) (associated, sealed []byte) {
+	tagOffset := len(datagram) - wire.TagSize
+	switch {
+	case protection == Encrypted:
 		return datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
+	case s.Local.UsesChecksumTag || s.Remote.UsesChecksumTag:
+		return scratch.summarizeDatagram(datagram), datagram[tagOffset:]
 	}
+	return datagram[:tagOffset], datagram[tagOffset:]
+}
+
+// summarizeDatagram returns the associated data that version 0.2.0 expects during a rolling upgrade.
+func (s *Scratch) summarizeDatagram(datagram []byte) []byte {
 	tagOffset := len(datagram) - wire.TagSize
 	s.summary = append(s.summary[:0], datagram[:wire.HeaderSize]...)
 	s.summary = binary.BigEndian.AppendUint16(s.summary, uint16(len(datagram)))
@@ -47,7 +54,7 @@ func (s *Scratch) splitDatagram(protection Protection, datagram []byte) (associa
 	s.summary = append(s.summary, datagram[max(checkedSize, wire.HeaderSize):tagOffset]...)
 	s.summary = wire.AppendAuthenticatedBytes(s.summary, datagram[wire.HeaderSize:tagOffset])
 	s.summary = append(s.summary, summaryPadding[:-len(s.summary)&(len(summaryPadding)-1)]...)
-	return s.summary, datagram[tagOffset:]
+	return s.summary
 }
 
 // ReserveCounters sets the session index and the counter in the header of the first of count
@@ -60,14 +67,14 @@ func (s *Session) ReserveCounters(header *wire.Header, count int) {
 // must be used only once. It takes no lock, so the datagrams of one sequence space can be sealed in parallel.
 func (s *Session) SealDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) {
 	header.Encode(datagram)
-	associated, sealed := scratch.splitDatagram(protection, datagram)
+	associated, sealed := s.splitDatagram(protection, datagram, scratch)
 	s.outbound.getKey(uint8(header.Provider), header.Space).seal(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 
 // VerifyDatagram authenticates datagram, whose parsed header is given, and decrypts it in place.
 // It takes no lock, and does not detect a replay.
 func (s *Session) VerifyDatagram(header wire.Header, protection Protection, datagram []byte, scratch *Scratch) bool {
-	associated, sealed := scratch.splitDatagram(protection, datagram)
+	associated, sealed := s.splitDatagram(protection, datagram, scratch)
 	return s.inbound.getKey(uint8(header.Provider), header.Space).open(scratch.nonce.encode(header.Counter), associated, sealed)
 }
 

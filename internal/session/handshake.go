@@ -13,6 +13,8 @@ import (
 const (
 	keySize   = 32
 	helloSize = 17
+	// fullTagFlag is a bit of the uplink's byte that version 0.2.0 ignores.
+	fullTagFlag = 1 << 5
 
 	// InitiationSize covers the type, the ephemeral key, the sealed static key and Hello, and a MAC.
 	InitiationSize = 1 + keySize + keySize + wire.TagSize + helloSize + wire.TagSize + macSize
@@ -38,11 +40,17 @@ type Hello struct {
 	StartTime uint32
 	// ReceiveKbps is the declared rate of the line towards an edge, or 0.
 	ReceiveKbps uint32
+	// UsesChecksumTag is true for version 0.2.0, whose tag between PoPs covers only a checksum of the payloads.
+	UsesChecksumTag bool
 }
 
 func (h Hello) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, h.Index), h.BootID)
-	encoded = binary.BigEndian.AppendUint32(append(encoded, h.Uplink.Encode()), h.StartTime)
+	flags := h.Uplink.Encode()
+	if !h.UsesChecksumTag {
+		flags |= fullTagFlag
+	}
+	encoded = binary.BigEndian.AppendUint32(append(encoded, flags), h.StartTime)
 	return binary.BigEndian.AppendUint32(encoded, h.ReceiveKbps)
 }
 
@@ -132,6 +140,7 @@ func (h *Handshake) readMessage(message []byte) (initiator, responder *noise.Cip
 	h.remote = Hello{
 		Index: binary.BigEndian.Uint32(hello), BootID: binary.BigEndian.Uint32(hello[4:]),
 		Uplink: wire.ParseUplink(hello[8]), StartTime: binary.BigEndian.Uint32(hello[9:]), ReceiveKbps: binary.BigEndian.Uint32(hello[13:]),
+		UsesChecksumTag: hello[8]&fullTagFlag == 0,
 	}
 	return initiator, responder, nil
 }

@@ -125,9 +125,28 @@ func TestPayloadIsBoundToItsRouteAndDeliveredOnce(t *testing.T) {
 }
 
 // The change is a multiple of the CRC's polynomial, so only the tag can detect it.
-func TestChangeThatKeepsTheChecksumPassesOnlyInsideASealedPayload(t *testing.T) {
-	polynomial := []byte{0x41, 0x06, 0x71, 0xdb, 0x01}
+func TestChangeThatKeepsTheChecksumIsDetected(t *testing.T) {
 	sender, receiver := establishSessions(t)
+	checkChangesThatKeepTheChecksum(t, sender, receiver, false)
+}
+
+func TestSessionWithTheSecondReleaseUsesItsTag(t *testing.T) {
+	key, err := ecdh.X25519().GenerateKey(nil)
+	require.NoError(t, err)
+	initiating, initiation, err := Initiate(key, getPublicKey(key), Hello{UsesChecksumTag: true})
+	require.NoError(t, err)
+	responding, _, err := ReadInitiation(key, initiation)
+	require.NoError(t, err)
+	responder, response, err := responding.Respond(Hello{})
+	require.NoError(t, err)
+	initiator, err := initiating.ReadResponse(response)
+	require.NoError(t, err)
+	checkChangesThatKeepTheChecksum(t, initiator, responder, true)
+	checkChangesThatKeepTheChecksum(t, responder, initiator, true)
+}
+
+func checkChangesThatKeepTheChecksum(t *testing.T, sender, receiver *Session, passesInsideSealedPayload bool) {
+	polynomial := []byte{0x41, 0x06, 0x71, 0xdb, 0x01}
 	stamp := wire.Stamp{Segments: wire.NewSegmentList(1, 2, 3)}
 	datagram, isSealed := make([]byte, wire.HeaderSize), map[int]bool{}
 	const valueSize = 80
@@ -153,7 +172,7 @@ func TestChangeThatKeepsTheChecksumPassesOnlyInsideASealedPayload(t *testing.T) 
 		changed := bytes.Clone(datagram)
 		subtle.XORBytes(changed[offset:], changed[offset:], polynomial)
 		require.Equal(t, crc32.ChecksumIEEE(datagram[:tagOffset]), crc32.ChecksumIEEE(changed[:tagOffset]))
-		require.Equal(t, isSealed[offset], receiver.VerifyDatagram(wire.Header{}, Authenticated, changed, new(Scratch)), "offset %d", offset)
+		require.Equal(t, passesInsideSealedPayload && isSealed[offset], receiver.VerifyDatagram(wire.Header{}, Authenticated, changed, new(Scratch)), "offset %d", offset)
 	}
 }
 

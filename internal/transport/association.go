@@ -2,11 +2,8 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/crc32"
 	"hash/maphash"
 	"net/netip"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +12,8 @@ import (
 )
 
 const (
-	headerVersion = 1
-	headerBytes   = 15
-	checksumBytes = 4
-	maxPaths      = 16
-	noPath        = 0xff
+	maxPaths = 16
+	noPath   = 0xff
 
 	// maxSmallPacketBytes covers acknowledgements, Raft heartbeats and votes.
 	maxSmallPacketBytes = 200
@@ -37,43 +31,6 @@ const (
 	// maxAmplification is QUIC's limit on the bytes sent to an unvalidated address per byte received from it.
 	maxAmplification = 3
 )
-
-// header precedes each QUIC packet. It is not authenticated, so it decides only which paths carry
-// packets, and the next header replaces whatever a false one set.
-type header struct {
-	associationID uint64
-	pathIndex     uint8
-	// requestedPath is where the sender of this header expects large packets, or noPath for all paths.
-	requestedPath uint8
-	// sequence counts large packets, and acknowledged is the newest one received.
-	sequence, acknowledged uint16
-}
-
-// encodeDatagram appends a checksum. Without it, a path that corrupts packets would be acknowledged
-// here and stay in use, while QUIC discards them.
-func encodeDatagram(h header, packet []byte) []byte {
-	buffer := make([]byte, 0, headerBytes+len(packet)+checksumBytes)
-	buffer = append(buffer, headerVersion, h.pathIndex, h.requestedPath)
-	buffer = binary.BigEndian.AppendUint16(buffer, h.sequence)
-	buffer = binary.BigEndian.AppendUint16(buffer, h.acknowledged)
-	buffer = append(binary.BigEndian.AppendUint64(buffer, h.associationID), packet...)
-	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
-}
-
-func parseDatagram(datagram []byte) (h header, packet []byte, ok bool) {
-	end := len(datagram) - checksumBytes
-	if end <= headerBytes || datagram[0] != headerVersion || datagram[1] >= maxPaths ||
-		binary.BigEndian.Uint32(datagram[end:]) != crc32.ChecksumIEEE(datagram[:end]) {
-		return header{}, nil, false
-	}
-	return header{
-		pathIndex:     datagram[1],
-		requestedPath: datagram[2],
-		sequence:      binary.BigEndian.Uint16(datagram[3:]),
-		acknowledged:  binary.BigEndian.Uint16(datagram[5:]),
-		associationID: binary.BigEndian.Uint64(datagram[7:]),
-	}, datagram[headerBytes:end], true
-}
 
 type path struct {
 	portIndex int
@@ -103,6 +60,10 @@ type association struct {
 	isEstablished bool
 	sendCredits   [maxPaths]int
 
+	// The keys are nil until the handshake ends, and with a peer that lacks MACs. The counters count all packets.
+	sendKey, receiveKey         []byte
+	sendCounter, receiveCounter uint64
+
 	sendPath           uint8
 	sent, acknowledged uint16
 	// progressTime is when the wait for the next acknowledgement began.
@@ -125,7 +86,36 @@ func newAssociation(id uint64, dialerPaths []path) *association {
 }
 
 func (a *association) Network() string { return "multipath" }
-func (a *association) String() string  { return strconv.FormatUint(a.id, 16) }
+
+// String is the same for all associations. Otherwise QUIC would migrate a connection to the
+// association under which a provider relays its packets.
+func (a *association) String() string { return "multipath" }
+
+func (a *association) setPaths(paths []path) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	copy(a.paths[:], paths)
+}
+
+func (a *association) setKeys(dialerKey, acceptorKey []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.sendKey, a.receiveKey = dialerKey, acceptorKey; !a.isDialer {
+		a.sendKey, a.receiveKey = acceptorKey, dialerKey
+	}
+}
+
+// isHeaderTrusted is false for a forged header, and for one so old that its sequence numbers are ambiguous.
+func (a *association) isHeaderTrusted(datagram []byte) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.receiveKey == nil {
+		return true
+	}
+	counter, ok := verifyMAC(datagram, a.receiveKey)
+	a.receiveCounter = max(a.receiveCounter, counter)
+	return ok && a.receiveCounter-counter < reorderWindow
+}
 
 func (a *association) markEstablished() {
 	a.mutex.Lock()
@@ -143,6 +133,7 @@ func (a *association) enableRedundancy(end time.Time) {
 func (a *association) encodePacket(packet []byte, now time.Time) []udpio.Message {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.sendCounter++
 	useAllPaths := true
 	if len(packet) > maxSmallPacketBytes {
 		if a.sent == a.acknowledged {
@@ -179,7 +170,12 @@ func (a *association) appendMessage(messages []udpio.Message, pathIndex uint8, p
 		}
 		a.sendCredits[pathIndex] -= len(packet)
 	}
-	data := encodeDatagram(header{a.id, pathIndex, a.receivePath, a.sent, a.received}, packet)
+	var data []byte
+	if h := (header{a.id, pathIndex, a.receivePath, a.sent, a.received}); a.sendKey == nil {
+		data = encodeDatagram(h, packet)
+	} else {
+		data = encodeAuthenticatedDatagram(h, packet, a.sendCounter, a.sendKey)
+	}
 	return append(messages, udpio.Message{Data: data, SegmentSize: len(data), Remote: a.paths[pathIndex].remote, AddressIndex: a.paths[pathIndex].portIndex})
 }
 

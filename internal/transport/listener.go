@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -23,8 +24,9 @@ func (e *Endpoint) startListeners() error {
 	for protocol := range clientRoles {
 		ctx, cancel := context.WithCancel(e.ctx)
 		e.listeners[protocol] = &listener{e.packetConn.LocalAddr(), make(chan net.Conn), ctx, cancel}
-		tlsConfig.NextProtos = append(tlsConfig.NextProtos, string(protocol))
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, string(protocol)+macSuffix, string(protocol))
 	}
+	tlsConfig.GetConfigForClient = checkAssociation
 	quicListener, err := e.quic.Listen(tlsConfig, quicConfig)
 	if err != nil {
 		return err
@@ -47,7 +49,11 @@ func (e *Endpoint) startListeners() error {
 func (e *Endpoint) dispatchConnection(connection *quic.Conn) {
 	timer := time.AfterFunc(IdleTimeout, func() { closeConnection(connection, "the connection was not accepted in time") })
 	defer timer.Stop()
-	protocol := Protocol(connection.ConnectionState().TLS.NegotiatedProtocol)
+	if err := installKeys(connection); err != nil {
+		closeConnection(connection, err.Error())
+		return
+	}
+	protocol := Protocol(strings.TrimSuffix(connection.ConnectionState().TLS.NegotiatedProtocol, macSuffix))
 	c, err := acceptStream(connection, clientRoles[protocol])
 	if err != nil {
 		closeConnection(connection, err.Error())

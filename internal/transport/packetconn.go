@@ -75,6 +75,10 @@ func (c *packetConn) ReadFrom(buffer []byte) (n int, address net.Addr, err error
 		c.receivedBytes.Add(uint64(len(message.Data)))
 		if h, packet, ok := parseDatagram(message.Data); ok {
 			a := c.findOrCreateAssociation(h.associationID)
+			if !a.isHeaderTrusted(message.Data) {
+				// QUIC authenticates the packet, which may be a stateless reset or the end of the handshake.
+				return copy(buffer, packet), a, nil
+			}
 			c.sendMessages(a.learnPath(h.pathIndex, path{message.AddressIndex, message.Remote}, len(packet)))
 			if a.acceptPacket(h, packet, time.Now()) {
 				return copy(buffer, packet), a, nil

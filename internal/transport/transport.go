@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -34,12 +33,6 @@ var clientRoles = map[Protocol]pki.Role{ProtocolRaft: pki.RoleController, Protoc
 // IdleTimeout ends a connection or handshake whose peer is silent. It is short because it also
 // bounds QUIC's retransmission backoff, and so the delay after a partition heals.
 const IdleTimeout = 3 * time.Second
-
-// firstAnswerTimeout ends a dial that nothing has answered, before QUIC's retransmissions are over
-// 800 ms apart. The next dial starts without backoff.
-const firstAnswerTimeout = 1350 * time.Millisecond
-
-var errNoAnswer = fmt.Errorf("timeout: no answer within %v", firstAnswerTimeout)
 
 var quicConfig = &quic.Config{
 	HandshakeIdleTimeout: IdleTimeout,
@@ -111,23 +104,10 @@ func (e *Endpoint) Dial(ctx context.Context, protocol Protocol, nodeID uint64, a
 		}
 		remotes = append(remotes, address)
 	}
-	a := newAssociation(rand.Uint64(), listPaths(e.options.Ports, remotes))
-	release := e.packetConn.retainAssociation(a)
-	tlsConfig := e.options.Credentials.NewMutualTLS()
-	tlsConfig.NextProtos = []string{string(protocol)}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(firstAnswerTimeout, func() {
-		if !a.hasReceived.Load() {
-			cancel(errNoAnswer)
-		}
-	}).Stop()
-	connection, err := e.quic.Dial(ctx, a, tlsConfig, quicConfig)
+	connection, err := e.connect(ctx, protocol, listPaths(e.options.Ports, remotes))
 	if err != nil {
-		release()
 		return nil, fmt.Errorf("connect to %v: %w", addresses, err)
 	}
-	e.trackConnection(connection, release)
 	c, err := openStream(connection, pki.Identity{Role: pki.RoleController, NodeID: nodeID})
 	if err != nil {
 		closeConnection(connection, err.Error())

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/netip"
@@ -230,7 +231,13 @@ func FuzzAcceptDatagram(f *testing.F) {
 	addresses, _ := listAddresses(1)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if h, packet, ok := parseDatagram(datagram); ok {
-			require.Equal(t, datagram, encodeDatagram(h, packet))
+			if datagram[0] == checksumVersion {
+				require.Equal(t, datagram, encodeDatagram(h, packet))
+			} else {
+				require.True(t, bytes.HasPrefix(datagram, encodeWithoutTrailer(macVersion, h, packet)))
+			}
+			_, isAuthentic := verifyMAC(datagram, make([]byte, keyBytes))
+			require.False(t, isAuthentic)
 			a := newAssociation(1, listPaths(addresses, addresses))
 			a.acceptPacket(h, packet, time.Time{})
 			require.NotEmpty(t, a.encodePacket(packet, time.Time{}))
