@@ -167,7 +167,7 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 		var err error
 		r.Store, err = Open(Options{
 			ID: id, Directories: c.getDirectories(id), Machine: r.machine, Listener: c.openListener(id),
-			GetPeerID: func(conn net.Conn) uint64 { return conn.(*testConn).from },
+			GetPeerID: func(conn net.Conn) uint64 { return conn.(duplexConn).from },
 			Dial: func(ctx context.Context, member Member) (net.Conn, error) {
 				if addresses := c.getAddresses(member.ID); addresses != nil && !slices.Equal(addresses, member.Addresses) {
 					return nil, errors.New("no replica has this address")

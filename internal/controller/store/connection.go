@@ -28,6 +28,7 @@ const (
 )
 
 // A connection carries records in one direction: a hello, then frames, and a hello again when it changes.
+// In the other direction it carries only the recipient's boot ID, if the first hello asks for it.
 
 // hello lets a replica with an empty or old log find the current members.
 type hello struct {
@@ -40,12 +41,14 @@ type hello struct {
 	IsUnconfirmedCopy bool        `json:"is_unconfirmed_copy,omitempty"`
 	Addresses         []string    `json:"addresses,omitempty"`
 	ProbeReport       probeReport `json:"probe_report"`
+	// ExpectsBootID is false from version 0.2.0, which takes any reply for a failure.
+	ExpectsBootID bool `json:"expects_boot_id,omitempty"`
 }
 
 func (s *Store) storeHello(members membership) {
 	s.hello.Store(&hello{
 		BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software,
-		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport,
+		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport, ExpectsBootID: true,
 	})
 }
 
@@ -124,8 +127,17 @@ func (s *Store) runSender(ctx context.Context, member Member, c *sender) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	s.workers.Go(func() { // The peer sends nothing: the read detects the failure of an idle connection.
-		_, err := conn.Read(make([]byte, 1))
+	s.workers.Go(func() {
+		var bootID uint64
+		err := binary.Read(conn, binary.BigEndian, &bootID)
+		if err == nil {
+			s.postEvent(func() {
+				if p := s.peers[member.ID]; p != nil && ctx.Err() == nil {
+					s.confirmProcess(p, bootID)
+				}
+			})
+			_, err = conn.Read(make([]byte, 1)) // Nothing follows: the read detects the failure of an idle connection.
+		}
 		cancel(err)
 	})
 	c.isConnected.Store(true)
@@ -204,14 +216,15 @@ func (s *Store) acceptConnections() {
 			defer conn.Close()
 			defer context.AfterFunc(s.lifetime, func() { conn.Close() })()
 			if id := s.options.GetPeerID(conn); id != 0 {
-				err := s.receiveRecords(id, bufio.NewReaderSize(conn, connectionBufferSize))
+				err := s.receiveRecords(id, conn)
 				s.options.Logger.Debug("connection from replica ended", "replica", id, "error", err)
 			}
 		})
 	}
 }
 
-func (s *Store) receiveRecords(id uint64, reader io.Reader) error {
+func (s *Store) receiveRecords(id uint64, conn io.ReadWriter) error {
+	reader := bufio.NewReaderSize(conn, connectionBufferSize)
 	var chain recordChain
 	var lastHello *hello
 	for {
@@ -223,6 +236,11 @@ func (s *Store) receiveRecords(id uint64, reader io.Reader) error {
 			received := &hello{}
 			if err := json.Unmarshal(payload, received); err != nil {
 				return err
+			}
+			if lastHello == nil && received.ExpectsBootID {
+				if err := binary.Write(conn, binary.BigEndian, s.bootID); err != nil {
+					return err
+				}
 			}
 			lastHello = received
 			s.postEvent(func() { s.receiveHello(id, received) })

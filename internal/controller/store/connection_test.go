@@ -44,6 +44,33 @@ func TestCopyOfAReplicaIsReportedAndARestartIsNot(t *testing.T) {
 	})
 }
 
+func TestCopyDoesNotCountAsAFailedReplica(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader, followers := c.waitForLeader()
+		copied := followers[0]
+		conn, err := c.dialReplica(t.Context(), copied, leader)
+		require.NoError(t, err)
+		defer conn.Close()
+		writer, copyHello := frameWriter{writer: bufio.NewWriter(conn)}, &hello{BootID: 1}
+		sendFrames := func() {
+			for end := time.Now().Add(2 * contactTimeout); time.Now().Before(end); time.Sleep(redialInterval) {
+				require.NoError(t, errors.Join(writer.writeFrame(copyHello, frame{}), writer.writer.Flush()))
+			}
+		}
+		isReachable := func() bool { return c.getReplica(leader).Status().Members[copied-1].IsReachable }
+		sendFrames()
+		assert.True(t, isReachable())
+		c.killReplicas(copied)
+		sendFrames()
+		assert.False(t, isReachable(), "the original has failed")
+		c.startReplicas(copied)
+		sendFrames()
+		assert.True(t, isReachable(), "the original has restarted")
+		c.killReplicas(followers[1])
+		c.writeValues(leader, "a")
+	})
+}
+
 func TestUnansweredReplicaIsLoggedOnceWithTheCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder

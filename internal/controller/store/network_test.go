@@ -80,9 +80,10 @@ func (n *testNetwork) dialReplica(ctx context.Context, from, to uint64) (net.Con
 	}
 	conn := &testConn{network: n, from: from, to: to, segments: make(chan segment, 1024)}
 	conn.lifetime, conn.cancel = context.WithCancel(context.Background())
+	reverse := &testConn{network: n, from: to, to: from, segments: make(chan segment, 1), lifetime: conn.lifetime, cancel: conn.cancel}
 	select {
-	case listener.accepted <- conn:
-		return dialedConn{conn}, nil
+	case listener.accepted <- duplexConn{conn, reverse}:
+		return duplexConn{reverse, conn}, nil
 	case <-listener.closed:
 		return nil, net.ErrClosed
 	}
@@ -113,7 +114,7 @@ type segment struct {
 	arrival time.Time
 }
 
-// testConn carries bytes from the dialer to the listener.
+// testConn carries bytes in one direction.
 type testConn struct {
 	net.Conn
 	network  *testNetwork
@@ -167,9 +168,10 @@ func (c *testConn) Close() error {
 	return nil
 }
 
-type dialedConn struct{ *testConn }
-
-func (c dialedConn) Read([]byte) (int, error) {
-	<-c.lifetime.Done()
-	return 0, net.ErrClosed
+// duplexConn reads from the embedded connection, and writes to outgoing.
+type duplexConn struct {
+	*testConn
+	outgoing *testConn
 }
+
+func (c duplexConn) Write(data []byte) (int, error) { return c.outgoing.Write(data) }

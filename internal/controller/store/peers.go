@@ -27,6 +27,7 @@ type peer struct {
 	bootID, frameBootID uint64
 	// bootTime is when bootID changed, and copyTime when frames last alternated between two processes.
 	bootTime, copyTime time.Time
+	processes          []process
 
 	// The next three fields are from the latest hello.
 	isUnconfirmedCopy bool
@@ -178,6 +179,9 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 	if p == nil {
 		return
 	}
+	if p.recordProcess(received); p.isRefused(received.BootID) {
+		return
+	}
 	p.addresses, p.probeReport = received.Addresses, received.ProbeReport
 	if p.bootID == 0 && p.addresses != nil && !slices.Equal(p.addresses, p.member.Addresses) {
 		s.restartSenders(p)
@@ -201,7 +205,9 @@ func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 	if p.frameBootID != 0 && p.frameBootID != origin.BootID && time.Since(p.bootTime) > lateFrameTimeout {
 		p.copyTime = time.Now()
 	}
-	p.frameBootID = origin.BootID
+	if p.frameBootID = origin.BootID; p.isRefused(origin.BootID) {
+		return
+	}
 	if !isBulkMessage(message) {
 		if !p.isReachable() {
 			s.updateSummary(p)
