@@ -38,7 +38,4 @@ With real nodes in namespaces, in 7 runs, starting a copied edge cost a stream 4
 within about 3 s. The copied PoP reports to the controller for about a second, in which the planner takes the PoP for unreachable and then holds its paths down. In virtual time, a
 PoP that restarts and hears the copy first returns to the original, and the copy takes over 1 s after the original dies.
 
-## Left open
-
-A peer is one uplink of an edge, and the flag for "has other uplinks" is part of its name. So two hosts collide only on an uplink that both describe alike. If the original
-edge restarts while the copy runs, the copy is the older one and wins; the warning stays.
+Two cases were [fixed later](bug-copied-edge.md).

@@ -3,9 +3,13 @@ package mesh
 import (
 	"cmp"
 	"errors"
+	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"vasterline.dev/vasterline/internal/session"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // A new run of a peer displaces the previous one at once, because that is how a restart looks. A run that
@@ -15,19 +19,76 @@ const (
 	copyCheckInterval = time.Second
 	// copyMemory covers several lost retransmissions of a refused host.
 	copyMemory = 5 * time.Second
+	// demotionDuration is how long a refused host ranks below every other, so that the original can restart.
+	demotionDuration = 24 * time.Hour
 )
 
-// keyCopy is the run of a peer that the current one has displaced. It is guarded by Peer.mutex.
-type keyCopy struct {
-	bootID uint32
-	// refusedAt is 0 until the run has returned.
+// keyRuns tracks the runs that use one key. All uplinks of an edge share it, because a copy may have other
+// uplinks than the original. No other mutex may be taken under its own.
+type keyRuns struct {
+	mutex sync.Mutex
+	// current is the latest Hello of the run that displaced displacedBootID with a handshake at changedAt.
+	current         session.Hello
+	displacedBootID uint32
+	changedAt       time.Duration
+	// refusedAt is 0 until the displaced run has returned.
 	refusedAt time.Duration
+}
+
+// listPeersWithKey returns p, and the peers of the other uplinks if p is an edge.
+func (p *Peer) listPeersWithKey() []*Peer {
+	peers := []*Peer{p}
+	for index := 0; index < wire.MaxUplinks && p.role == RoleSite; index++ {
+		for _, flags := range [...][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
+			uplink := wire.Uplink{Index: uint8(index), IsMetered: flags[0], HasSiblings: flags[1]}
+			if sibling := p.node.findPeer(peerKey{uplink, p.publicKey}); sibling != nil && sibling != p {
+				peers = append(peers, sibling)
+			}
+		}
+	}
+	return peers
+}
+
+// shareKeyRuns initializes p.runs. Two calls for one key must not overlap.
+func (p *Peer) shareKeyRuns() {
+	if peers := p.listPeersWithKey(); len(peers) > 1 {
+		p.runs = peers[1].runs
+	} else {
+		p.runs = &keyRuns{}
+	}
+}
+
+// adoptRun makes the run of confirmed the current one, unless a later handshake has been confirmed. The sessions
+// of the displaced run then expire on every uplink, so that it needs a handshake if it still runs.
+func (p *Peer) adoptRun(confirmed *peerSession) {
+	runs := p.runs
+	runs.mutex.Lock()
+	isNew := confirmed.createdAt >= runs.changedAt && (runs.changedAt == 0 || confirmed.Remote.BootID != runs.current.BootID)
+	if isNew {
+		runs.displacedBootID, runs.changedAt, runs.refusedAt = runs.current.BootID, confirmed.createdAt, 0
+	}
+	if isNew || confirmed.Remote.BootID == runs.current.BootID {
+		runs.current = confirmed.Remote
+	}
+	runs.mutex.Unlock()
+	if isNew {
+		for _, sibling := range p.listPeersWithKey()[1:] {
+			p.node.pollSoon(sibling)
+		}
+	}
+}
+
+// isDisplaced reports whether checked belongs to a run that another one has replaced.
+func (r *keyRuns) isDisplaced(checked *peerSession) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return checked.isConfirmed && checked.Remote.BootID != r.current.BootID
 }
 
 // refuseNewCopy reports whether opened, which is about to be confirmed, must not displace the current session.
 // An initiation alone proves nothing, because it can be replayed.
 func (p *Peer) refuseNewCopy(now time.Duration, opened *peerSession) bool {
-	if opened.createdAt <= p.ConnectedAt() || !p.refuseCopy(now, opened.Remote) {
+	if opened.createdAt <= p.ConnectedAt() || !p.refuseCopy(now, opened.Remote, opened.createdAt) {
 		return false
 	}
 	p.removeSessions(func(s *peerSession) bool { return s == opened })
@@ -35,31 +96,58 @@ func (p *Peer) refuseNewCopy(now time.Duration, opened *peerSession) bool {
 }
 
 // refuseKnownCopy reports whether an initiation with hello must get no response.
-func (p *Peer) refuseKnownCopy(hello session.Hello) (isRefused bool) {
-	p.updateLink(func() { isRefused = p.keyCopy.refusedAt != 0 && p.refuseCopy(p.node.Now(), hello) })
-	return isRefused
-}
+func (p *Peer) refuseKnownCopy(hello session.Hello) bool { return p.refuseCopy(p.node.Now(), hello, 0) }
 
 // refuseCopy prefers the same host on every node, for as long as it answers. Of two PoPs that is the one at
 // the declared addresses, because no other can have a working link. Of two edges it is the one that started first.
-func (p *Peer) refuseCopy(now time.Duration, hello session.Hello) bool {
-	current := p.current.Load()
-	if current == nil || hello.BootID != p.keyCopy.bootID || hello.BootID == current.Remote.BootID || !isWorking(p) ||
-		p.role == RoleSite && cmp.Or(cmp.Compare(hello.StartTime, current.Remote.StartTime), cmp.Compare(hello.BootID, current.Remote.BootID)) < 0 {
+// provenAt is the time of the handshake if the sender of hello has confirmed it, and otherwise 0.
+func (p *Peer) refuseCopy(now time.Duration, hello session.Hello, provenAt time.Duration) bool {
+	runs := p.runs
+	runs.mutex.Lock()
+	preferred := runs.current
+	isCopy := hello.BootID == runs.displacedBootID && (runs.refusedAt != 0 || provenAt > runs.changedAt)
+	runs.mutex.Unlock()
+	if !isCopy || p.role == RoleSite && cmp.Or(cmp.Compare(hello.StartTime, preferred.StartTime), cmp.Compare(hello.BootID, preferred.BootID)) < 0 {
 		return false
 	}
-	if now-p.keyCopy.refusedAt >= copyCheckInterval {
-		p.keyCopy.refusedAt = now
-		p.link.CheckPaths() // Nothing else probes an idle edge.
+	working := slices.DeleteFunc(p.listPeersWithKey(), func(peer *Peer) bool {
+		keys := peer.CurrentSession()
+		return keys == nil || keys.Remote.BootID != preferred.BootID || !isWorking(peer)
+	})
+	runs.mutex.Lock()
+	defer runs.mutex.Unlock()
+	if len(working) > 0 && now-runs.refusedAt >= copyCheckInterval {
+		runs.refusedAt = now
+		for _, peer := range working {
+			go peer.CheckPaths() // Nothing else probes an idle edge. The caller may hold the mutex of a peer.
+		}
 	}
-	return true
+	return len(working) > 0
 }
 
 // HasCopiedKey reports whether this node is refusing a second host with the peer's key.
 func (p *Peer) HasCopiedKey() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.keyCopy.refusedAt != 0 && p.node.Now()-p.keyCopy.refusedAt < copyMemory
+	p.runs.mutex.Lock()
+	defer p.runs.mutex.Unlock()
+	return p.runs.refusedAt != 0 && p.node.Now()-p.runs.refusedAt < copyMemory
+}
+
+// recordRefusal follows a wire.RefusedCopiedKey.
+func (n *Node) recordRefusal() {
+	if !n.IsRefusedAsCopy() || n.demotedUntil.Swap(int64(n.Now()+demotionDuration)) > int64(n.Now()) {
+		return
+	}
+	for _, peer := range n.listPeers() { // Pending initiations still carry the earlier start time.
+		peer.updateLink(func() { peer.initiation.createdAt = 0 })
+	}
+}
+
+// getRankedStartTime returns session.Hello.StartTime.
+func (n *Node) getRankedStartTime() uint32 {
+	if n.Now() < time.Duration(n.demotedUntil.Load()) {
+		return math.MaxUint32
+	}
+	return uint32(n.startTime.Unix())
 }
 
 // IsRefusedAsCopy reports whether the node's peers prefer another host with its key. A refusal can be forged,

@@ -80,6 +80,7 @@ type Node struct {
 	createdPeerCount  atomic.Uint32
 	rekeyCount        atomic.Uint64
 	hedgeCount        atomic.Uint64
+	demotedUntil      atomic.Int64
 	cores             pipeline.Cores
 	cpus              *affinity.Table
 	busyWorkerCount   atomic.Int32
@@ -165,6 +166,7 @@ func (n *Node) NewUplinkPeer(publicKey session.PublicKey, uplink wire.Uplink, ro
 		link:        link.New(&n.Monitor, n.drawDuration(time.Minute)),
 		lastHeardAt: n.Now(),
 	}
+	peer.shareKeyRuns()
 	peer.timer.queue = n.timerQueues[peer.getHomeWorker()]
 	return peer
 }

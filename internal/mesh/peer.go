@@ -95,7 +95,7 @@ type Peer struct {
 	addresses     [wire.MaxProviders]Address
 	qualities     [wire.MaxProviders]health.State
 	initiation    initiation
-	keyCopy       keyCopy
+	runs          *keyRuns
 	nextKeyID     uint8
 	isRemoved     bool
 	rateEstimator shaper.Estimator

@@ -86,7 +86,11 @@ func (h *handshaker) enqueueRefusal(refusal wire.Refusal) drop.Reason {
 		_, token, ok := wire.ParseInitiationStart(peer.initiation.message)
 		return ok && token == refusal.Token
 	}
-	if len(h.ownTasks) > 0 || !trySend(h.ownTasks, func() { h.node.explainInitiations(err, isRefused) }) {
+	if len(h.ownTasks) > 0 || !trySend(h.ownTasks, func() {
+		if h.node.explainInitiations(err, isRefused); refusal.Cause == wire.RefusedCopiedKey {
+			h.node.recordRefusal()
+		}
+	}) {
 		return drop.HandshakeOverload
 	}
 	return drop.None

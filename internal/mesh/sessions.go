@@ -119,7 +119,7 @@ func (p *Peer) newHello() session.Hello {
 		p.nextKeyID++
 		index := uint32(p.getSteeringByte())<<24 | p.node.random.Uint32()&0xffff00 | uint32(p.nextKeyID)
 		if p.FindSession(p.nextKeyID) == nil && table.findSession(index) == nil && lookUp(table, table.initiators, index) == nil {
-			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink, StartTime: uint32(p.node.startTime.Unix()), ReceiveKbps: p.receiveKbps.Load()}
+			return session.Hello{Index: index, BootID: p.node.bootID, Uplink: p.uplink, StartTime: p.node.getRankedStartTime(), ReceiveKbps: p.receiveKbps.Load()}
 		}
 	}
 }
@@ -206,14 +206,12 @@ func (p *Peer) confirmSession(now time.Duration, confirmed *peerSession) {
 		return
 	}
 	p.current.Store(confirmed)
+	p.adoptRun(confirmed)
 	if p.role == RoleSite {
 		p.sendKbps.Store(confirmed.Remote.ReceiveKbps)
 	}
 	if previous == nil || previous.Remote.BootID != confirmed.Remote.BootID {
 		p.removeSessions(func(s *peerSession) bool { return s.isConfirmed && s.Remote.BootID != confirmed.Remote.BootID })
-		if previous != nil {
-			p.keyCopy = keyCopy{bootID: previous.Remote.BootID}
-		}
 		p.connectedAt.Store(int64(now))
 		p.link.Reset(now)
 		return
@@ -233,6 +231,9 @@ func (p *Peer) expireSessions(now time.Duration) time.Duration {
 		retention = meteredSessionRetention
 	}
 	getExpiry := func(s *peerSession) time.Duration {
+		if p.runs.isDisplaced(s) {
+			return 0
+		}
 		if s == current {
 			return s.createdAt + sessionLifetime
 		}

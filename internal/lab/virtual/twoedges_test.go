@@ -29,6 +29,8 @@ type edgeHost struct {
 	stop       func()
 	// blockedMembers has the bit 2×PoP+member for each member that the host does not reach.
 	blockedMembers atomic.Uint32
+	// uplinks, if set, replaces the host's one uplink.
+	uplinks []edge.Uplink
 }
 
 type edgePair struct {
@@ -86,10 +88,13 @@ func (p *edgePair) startHost(index int) {
 			return host.blockedMembers.Load()>>(2*destination.Index+destination.Member)&1 != 0
 		}}}, nil
 	}
+	if host.uplinks == nil {
+		host.uplinks = p.listUplinks(iad)[index : index+1]
+	}
 	var err error
 	host.Node, err = edge.New(edge.Options{
 		PrivateKey: host.privateKey, Assignment: assignment, HasElection: p.hasElection, Queues: []tun.Queue{host.queue},
-		Uplinks: p.listUplinks(iad)[index : index+1], Listen: listen, Environment: p.newEnvironment(), Logger: logger,
+		Uplinks: host.uplinks, Listen: listen, Environment: p.newEnvironment(), Logger: logger,
 	})
 	require.NoError(p.t, err)
 	host.stop = p.startTask(host.Run)
