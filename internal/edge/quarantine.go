@@ -18,14 +18,15 @@ type quarantine struct{ startsAt, endsAt time.Duration }
 
 // acceptPacket reports whether record is the copy of its packet that the site gets.
 func (r *receiver) acceptPacket(record *wire.AccessPacket) bool {
-	if !record.Tag.IsDivergent || r.Now() < r.quarantine.startsAt || r.Now() >= r.quarantine.endsAt {
-		return r.eliminator.AcceptTag(record.Tag)
+	tag := redundancy.GetScopedTag(&record.Packet)
+	if !tag.IsDivergent || r.Now() < r.quarantine.startsAt || r.Now() >= r.quarantine.endsAt {
+		return r.eliminator.AcceptTag(tag)
 	}
 	var copyNumber uint8
 	if record.Treatment&wire.TreatmentSecondCopy != 0 {
 		copyNumber = 1
 	}
-	return r.eliminator.AcceptSecondArrival(record.Tag, copyNumber)
+	return r.eliminator.AcceptSecondArrival(tag, copyNumber)
 }
 
 func (r *receiver) updateQuarantine(view wire.EdgeView, isActive bool) {

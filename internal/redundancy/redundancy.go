@@ -5,11 +5,13 @@
 package redundancy
 
 import (
+	"hash/maphash"
 	"math"
 	"math/bits"
 	"sync"
 	"time"
 
+	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -42,11 +44,31 @@ func (s *Sequencer) TagPacket(packet *wire.Packet) {
 	packet.Tag = s.last
 }
 
+var scopeSeed = maphash.MakeSeed()
+
+// GetScopedTag returns the tag of packet in a stream that only its source address has. An edge chooses its own
+// tags and sees those of others, but its PoP checks the source address. The result is valid only in this process.
+func GetScopedTag(packet *wire.Packet) wire.SequenceTag {
+	tag := packet.Tag
+	if tag.IsSet() {
+		var flow ippacket.Flow
+		ippacket.Parse(packet.Data, &flow) // PoPs forward no malformed packet.
+		tag.Stream = maphash.Comparable(scopeSeed, scopedStream{flow.Source.As16(), tag.Stream})%wire.MaxStreamID + 1
+	}
+	return tag
+}
+
+type scopedStream struct {
+	source [16]byte
+	stream uint64
+}
+
 // block is blockSize consecutive sequence numbers of one stream.
 type block struct{ stream, index uint64 }
 
 // Eliminator passes the first copy of each packet. Edges choose their own tags, so an Eliminator
-// must serve one site only. It is safe for concurrent use, and the zero value is ready.
+// must serve one site only, and get the tags of several senders from GetScopedTag.
+// It is safe for concurrent use, and the zero value is ready.
 //
 // It keeps a bitmap for each recent block. Of an evicted block it keeps the highest number, and
 // drops all of that stream up to it. So a copy that is very late is dropped, never repeated.
