@@ -160,7 +160,7 @@ func (g *Group) buildView() (view View) {
 			heldDown.Add(index)
 		}
 	}
-	view.Joined = g.joined
+	view.Joined, view.Drained = g.joined, g.drained
 
 	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained, g.lastDrained, ^heldDown)
 	view.Claiming &= view.Working

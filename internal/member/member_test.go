@@ -126,3 +126,16 @@ func TestLeasesOfPartitionedMembersNeverExceedTheWhole(t *testing.T) {
 		}
 	}
 }
+
+// Each of two members reaches its own subset of four other PoPs, and not the other member.
+func TestUndrainedMembersDivideCapacityInATie(t *testing.T) {
+	getFraction := func(index int, reached, drained wire.MemberSet) float64 {
+		return Lease{Joined: 0b11, Drained: drained, Known: 1 << index, HasQuorum: reached.Len() > 2, IsTied: reached.Len() == 2}.GetFraction()
+	}
+	for drained, expectedFraction := range []float64{0.5, expiredFraction, 1, 0.5} {
+		assert.InDelta(t, expectedFraction, getFraction(0, 0b11, wire.MemberSet(drained)), 0)
+		for reached := range wire.MemberSet(1 << 4) {
+			assert.LessOrEqual(t, getFraction(0, reached, wire.MemberSet(drained))+getFraction(1, 0b1111&^reached, wire.MemberSet(drained)), 1+expiredFraction)
+		}
+	}
+}

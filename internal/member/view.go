@@ -25,7 +25,7 @@ var getCosts = sync.OnceValue(func() *[1 << bucketBits][wire.MaxMembers]float32 
 
 // View is one node's choice among the members of a PoP. It is immutable.
 type View struct {
-	Joined wire.MemberSet
+	Joined, Drained wire.MemberSet
 	// Eligible holds the members that get traffic: those of the best rank.
 	Eligible wire.MemberSet
 	// Working holds the members whose link works.

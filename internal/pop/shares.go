@@ -63,7 +63,8 @@ func (r *receivedLoads) getLoads(now time.Duration) *controlv1.MemberLoads {
 // applySiblingLoads gives the loads of the other members, and the lease, to everything that enforces a limit.
 func (n *Node) applySiblingLoads(config *snapshot) {
 	view := n.siblings.members.GetView()
-	lease := member.Lease{Joined: view.Joined, Known: 1 << n.self.Index, Running: view.Working, HasQuorum: n.hasQuorum(config)}
+	lease := member.Lease{Joined: view.Joined, Drained: view.Drained, Known: 1 << n.self.Index, Running: view.Working}
+	lease.HasQuorum, lease.IsTied = n.checkQuorum(config)
 	for remote := range config.allNeighbors {
 		lease.Running |= remote.getReachedSiblings()
 	}
@@ -99,15 +100,15 @@ func (n *Node) applySiblingLoads(config *snapshot) {
 	}
 }
 
-// hasQuorum compares with the most PoPs that the node has reached, because some pairs may have no path.
-func (n *Node) hasQuorum(config *snapshot) bool {
+// checkQuorum compares with the most PoPs that the node has reached, because some pairs may have no path.
+func (n *Node) checkQuorum(config *snapshot) (hasQuorum, isTied bool) {
 	status, reachedCount := n.backbone.Load(), 0
 	for remote := range config.allNeighbors {
 		if status.reachable.Contains(remote.id) {
 			reachedCount++
 		}
 	}
-	return 2*reachedCount > status.peakCount
+	return 2*reachedCount > status.peakCount, reachedCount > 0 && 2*reachedCount == status.peakCount
 }
 
 // getReachedSiblings returns the members of this node's PoP that the neighbor reaches, or none if the node does not reach it.
