@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -55,6 +54,8 @@ func describeDrain(pop *vasterlinev1.PopStatus, name, provider string) string {
 		return ""
 	case len(drain.StrandedSites) > 0:
 		return "stopping would cut off the WireGuard sites " + abbreviateList(drain.StrandedSites, 20) + "; give each another endpoint"
+	case drain.IsLastMember:
+		return "no other member of the PoP is active; drain the whole PoP"
 	case len(drain.DependentSites) > 0:
 		return "no undrained PoP or member reports the sites " + abbreviateList(drain.DependentSites, 20) + traffic
 	case drain.PendingPopCount == 0 && drain.RouteCount == 0 && drain.IsPortInUse:
@@ -70,15 +71,18 @@ func newUndrainCommand() *cobra.Command {
 	provider := command.Flags().String("provider", "", "undrain only the port on this provider")
 	return newMaintenanceCommand(command, func(ctx context.Context, call *apiCall) (*maintenanceStep, error) {
 		name := call.arguments[0]
-		popName, _, _ := vasterlinev1.ParseNodeName(name)
+		popName, index, isMember := vasterlinev1.ParseNodeName(name)
+		part := popPart{provider: *provider}
+		if isMember {
+			part.member = vasterlinev1.FormatNodeName(popName, index)
+		}
 		object, err := call.Get(ctx, vasterlinev1.KindPop, popName)
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, false),
 			query:     &vasterlinev1.GetNetworkStatusRequest{},
 			describePending: func(status *vasterlinev1.GetNetworkStatusResponse, target *rolloutTarget) string {
-				isReady := func(pop *vasterlinev1.PopStatus) bool { return pop.Name == popName && target.isPoPReady(pop, status) }
-				if object.GetPop().HasJoined() && !slices.ContainsFunc(status.Pops, isReady) || slices.Contains(listInactiveMembers(status), name) {
-					return "pop " + name + " is not up with the current routes"
+				if names := target.listUnreadyPartsByObject(object.GetPop(), status, part); len(names) > 0 {
+					return abbreviateList(names, 5) + " not up with the current routes"
 				}
 				return ""
 			},

@@ -46,18 +46,6 @@ func findMemberStatus(pop *vasterlinev1.PopStatus, index uint32) *vasterlinev1.M
 	return nil
 }
 
-// listInactiveMembers returns the names of the joined members that ask for no traffic.
-func listInactiveMembers(status *vasterlinev1.GetNetworkStatusResponse) (names []string) {
-	for _, pop := range status.Pops {
-		for _, member := range pop.Members {
-			if member.State != vasterlinev1.MemberStatus_ACTIVE && len(pop.Members) > 1 {
-				names = append(names, vasterlinev1.FormatNodeName(pop.Name, member.Index))
-			}
-		}
-	}
-	return names
-}
-
 // formatMembers returns "" unless a PoP declares members.
 func formatMembers(status *vasterlinev1.GetNetworkStatusResponse) string {
 	table, memberCount := newTextTable("MEMBER", "STATE", "DESIGNATED", "WEIGHT", "PACKETS/S", "LOAD"), 0

@@ -18,7 +18,7 @@ const networkStatusTimeout = 5 * time.Second
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the state of the replicas and PoPs", Args: cobra.NoArgs}
-	shouldWait := command.Flags().Bool("wait", false, "first wait until every replica votes and every joined PoP is up with the current routes")
+	shouldWait := command.Flags().Bool("wait", false, "first wait until every replica votes and every joined PoP is up with its members, ports and the current routes")
 	return newAPICommand(command, func(ctx context.Context, call *apiCall) error {
 		if *shouldWait {
 			var target rolloutTarget
@@ -64,16 +64,9 @@ func (c *apiCall) describeUnreadyNodes(ctx context.Context, target *rolloutTarge
 	if err != nil {
 		return "", err
 	}
-	isReady := map[string]bool{}
-	for _, pop := range network.Pops {
-		isReady[pop.Name] = target.isPoPReady(pop, network)
-	}
 	for _, object := range pops {
-		if pop := object.GetPop(); pop.HasJoined() && !isReady[pop.Name] {
-			names = append(names, pop.Name)
-		}
+		names = append(names, target.listUnreadyPartsByObject(object.GetPop(), network, popPart{includesDrainedMembers: true})...)
 	}
-	names = append(names, listInactiveMembers(network)...)
 	// The leader derives the overall state once a second.
 	if len(names) == 0 && network.ReportingPopCount > 0 && network.Health != nil && network.Health.State == vasterlinev1.NetworkHealth_UNKNOWN {
 		names = append(names, "the overall state")

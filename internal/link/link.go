@@ -72,6 +72,8 @@ type Link struct {
 	// lastTrafficAt is when customer traffic was last sent on any path.
 	lastTrafficAt time.Duration
 	admitsProbes  func(time.Duration, wire.ProviderID) bool
+	// removedBytes keeps the counts of a path cumulative when its provider returns.
+	removedBytes [wire.MaxProviders]struct{ sent, received uint64 }
 }
 
 // path is the pair of paths to and from the peer on one provider.
@@ -127,10 +129,13 @@ func (l *Link) SetProfile(profile Profile) {
 // drained at either end. It keeps the state of the remaining paths. Poll must follow.
 func (l *Link) SetProviders(providers, drained ProviderSet) {
 	var paths []*path
+	for _, current := range l.paths {
+		l.removedBytes[current.provider].sent, l.removedBytes[current.provider].received = current.sentBytes, current.receivedBytes
+	}
 	for provider := range providers.All() {
 		current := l.findPath(provider)
 		if current == nil {
-			current = &path{provider: provider, nextProbeAt: Never}
+			current = l.newPath(provider)
 		}
 		current.isDrained = drained.Contains(provider)
 		paths = append(paths, current)
@@ -142,6 +147,10 @@ func (l *Link) SetProviders(providers, drained ProviderSet) {
 	for _, current := range paths {
 		l.pathsByProvider[current.provider].Store(current)
 	}
+}
+
+func (l *Link) newPath(provider wire.ProviderID) *path {
+	return &path{provider: provider, nextProbeAt: Never, sentBytes: l.removedBytes[provider].sent, receivedBytes: l.removedBytes[provider].received}
 }
 
 func (l *Link) findPath(provider wire.ProviderID) *path {

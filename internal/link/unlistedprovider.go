@@ -5,7 +5,8 @@ import "vasterline.dev/vasterline/internal/wire"
 // AddDrainedPath adds a path on provider until the next SetProviders, unless the link has one. Poll must follow.
 func (l *Link) AddDrainedPath(provider wire.ProviderID) {
 	if provider < wire.MaxProviders && l.findPath(provider) == nil {
-		added := &path{provider: provider, nextProbeAt: Never, isDrained: true}
+		added := l.newPath(provider)
+		added.isDrained = true
 		l.paths = append(l.paths, added)
 		l.pathsByProvider[provider].Store(added)
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -16,7 +18,7 @@ var (
 	bytesMetric     = describeMetric("bytes_total", "Customer IP bytes forwarded.", "stage")
 	pathsMetric     = describeMetric("paths", "Outbound paths to other PoPs.", "provider", "quality")
 	portBytesMetric = describeMetric("port_bytes_total", "Bytes on the wire to and from other PoPs.", "provider", "direction")
-	portDownMetric  = describeMetric("port_down", "1 if nothing that the PoP sends on the port arrives.", "provider")
+	portDownMetric  = describeMetric("port_down", "1 if the port sends or receives nothing.", "provider")
 	demotedMetric   = describeMetric("demoted_packets_total", "Packets sent as bulk because they exceeded their site's rate or their share of a route.")
 	sitesMetric     = describeMetric("connected_sites", "Sites with a working session.")
 	copiesMetric    = describeMetric("copied_nodes", "Edges and PoPs whose identity two running hosts have.")
@@ -67,10 +69,10 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			pathCounts[path.Provider][path.State]++
 		}
 	}
-	portBytes := n.updatePortBytes()
+	portBytes, failedPorts := n.updatePortBytes(), n.findFailedPorts(config)
 	for provider := range config.ports.Providers.All() {
 		port, name, isDown := portBytes[provider], config.providerNames[provider], 0.0
-		if n.mesh.Monitor.IsPortDown(provider) {
+		if n.mesh.Monitor.IsPortDown(provider) || failedPorts.Contains(provider) {
 			isDown = 1
 		}
 		metrics <- prometheus.MustNewConstMetric(portDownMetric, prometheus.GaugeValue, isDown, name)
@@ -80,6 +82,30 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			metrics <- prometheus.MustNewConstMetric(pathsMetric, prometheus.GaugeValue, count, name, health.State(quality).String())
 		}
 	}
+}
+
+// findFailedPorts returns the ports on which no reachable neighbor answers, or none is heard. Only the designated member probes often enough to tell.
+func (n *Node) findFailedPorts(config *snapshot) link.ProviderSet {
+	if n.hasSiblings() && n.siblings.members.GetView().Designated != n.self.Index {
+		return 0
+	}
+	var expected, delivering, heard link.ProviderSet
+	for peer := range config.allNeighbors {
+		measurements, _ := peer.getLink().peer.AppendMeasurements(nil)
+		drained := mesh.ParsePorts(config.findPoP(peer.id).endpoint).Drained
+		for _, path := range measurements {
+			if peer.getGrade().IsWorking() && !drained.Contains(path.Provider) {
+				expected.Add(path.Provider)
+			}
+			if path.State > health.Suspect {
+				delivering.Add(path.Provider)
+			}
+			if path.IsHeard {
+				heard.Add(path.Provider)
+			}
+		}
+	}
+	return expected &^ (delivering & heard)
 }
 
 func (n *Node) collectMemberMetrics(metrics chan<- prometheus.Metric) {
@@ -102,11 +128,9 @@ func (n *Node) updatePortBytes() [wire.MaxProviders]byteCounts {
 	n.reporter.mutex.Lock()
 	defer n.reporter.mutex.Unlock()
 	for peer := range n.snapshot.Load().allLinks {
-		previous := peer.countedBytes
-		clear(peer.countedBytes[:])
 		measurements, _ := peer.peer.AppendMeasurements(nil)
 		for _, path := range measurements {
-			port, counted := &n.reporter.portBytes[path.Provider], previous[path.Provider]
+			port, counted := &n.reporter.portBytes[path.Provider], peer.countedBytes[path.Provider]
 			port.sent += path.SentBytes - counted.sent
 			port.received += path.ReceivedBytes - counted.received
 			peer.countedBytes[path.Provider] = byteCounts{path.SentBytes, path.ReceivedBytes}

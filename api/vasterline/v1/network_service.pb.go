@@ -1164,7 +1164,9 @@ type DrainProgress struct {
 	// Names of the sites that no undrained PoP or member reports, and that a drained or unreachable one may carry.
 	DependentSites []string `protobuf:"bytes,5,rep,name=dependent_sites,json=dependentSites,proto3" json:"dependent_sites,omitempty"`
 	// Customer packets have depended on the port in the last 2 s, because a link has no better one.
-	IsPortInUse   bool `protobuf:"varint,6,opt,name=is_port_in_use,json=isPortInUse,proto3" json:"is_port_in_use,omitempty"`
+	IsPortInUse bool `protobuf:"varint,6,opt,name=is_port_in_use,json=isPortInUse,proto3" json:"is_port_in_use,omitempty"`
+	// Stopping the member would stop its PoP, which is not drained.
+	IsLastMember  bool `protobuf:"varint,7,opt,name=is_last_member,json=isLastMember,proto3" json:"is_last_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1239,13 @@ func (x *DrainProgress) GetDependentSites() []string {
 func (x *DrainProgress) GetIsPortInUse() bool {
 	if x != nil {
 		return x.IsPortInUse
+	}
+	return false
+}
+
+func (x *DrainProgress) GetIsLastMember() bool {
+	if x != nil {
+		return x.IsLastMember
 	}
 	return false
 }
@@ -2718,7 +2727,7 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"\x05drain\x18\x05 \x01(\v2\x1c.vasterline.v1.DrainProgressR\x05drain\"O\n" +
 	"\vUtilization\x12\x1b\n" +
 	"\trate_mbps\x18\x01 \x01(\x01R\brateMbps\x12#\n" +
-	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"\xf3\x01\n" +
+	"\rcapacity_mbps\x18\x02 \x01(\x01R\fcapacityMbps\"\x99\x02\n" +
 	"\rDrainProgress\x12\x1f\n" +
 	"\vroute_count\x18\x01 \x01(\rR\n" +
 	"routeCount\x12*\n" +
@@ -2727,7 +2736,8 @@ const file_vasterline_v1_network_service_proto_rawDesc = "" +
 	"safeToStop\x12%\n" +
 	"\x0estranded_sites\x18\x04 \x03(\tR\rstrandedSites\x12'\n" +
 	"\x0fdependent_sites\x18\x05 \x03(\tR\x0edependentSites\x12#\n" +
-	"\x0eis_port_in_use\x18\x06 \x01(\bR\visPortInUse\".\n" +
+	"\x0eis_port_in_use\x18\x06 \x01(\bR\visPortInUse\x12$\n" +
+	"\x0eis_last_member\x18\a \x01(\bR\fisLastMember\".\n" +
 	"\x10ListPathsRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\"^\n" +
 	"\x11ListPathsResponse\x12\x12\n" +

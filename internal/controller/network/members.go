@@ -2,6 +2,7 @@ package network
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -20,10 +21,24 @@ func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapsho
 		added := buildMemberStatus(snapshot, wire.PoPID(pop.Id), member)
 		if member.Drained {
 			added.Drain = buildMemberDrainProgress(snapshot, index, []*vasterlinev1.Member{member}, wire.AnyProvider)
+			if isLastMember(snapshot, index, member) {
+				added.Drain.IsLastMember = status.Drain == nil
+				added.Drain.SafeToStop = added.Drain.SafeToStop && status.Drain.GetSafeToStop()
+			}
 		}
 		status.Members = append(status.Members, added)
 	}
 	status.CapacityWarning = describeMissingCapacity(status.Members)
+}
+
+// isLastMember reports whether drained is running, and no active sibling takes over from it. Routes and idle
+// sites then stay on its PoP, however few packets it has.
+func isLastMember(snapshot *planner.Snapshot, index int, drained *vasterlinev1.Member) bool {
+	pop := snapshot.PoPs[index]
+	return !snapshot.IsMemberDown(index, drained.Index) && !slices.ContainsFunc(pop.ListJoinedMembers(), func(sibling *vasterlinev1.Member) bool {
+		return snapshot.GetMemberState(wire.PoPID(pop.Id), sibling.Index) == vasterlinev1.MemberStatus_ACTIVE &&
+			(!sibling.Drained || snapshot.GetDrainStart(pop, sibling).IsAfter(snapshot.GetDrainStart(pop, drained)))
+	})
 }
 
 func buildMemberStatus(snapshot *planner.Snapshot, pop wire.PoPID, member *vasterlinev1.Member) *vasterlinev1.MemberStatus {

@@ -158,7 +158,7 @@ func (b *eventBuilder) comparePoP(oldIndex, index int) {
 		oldPort, newPort := before.Ports[id], after.Ports[id]
 		b.compareDrain("port", oldPort.Drained, newPort.Drained, provider.Name, index)
 		b.compareCapacity("port", min(oldPort.InboundBps, oldPort.OutboundBps), min(newPort.InboundBps, newPort.OutboundBps), provider.Name, index)
-		switch wasUp, isUp := b.before.IsPortUp(oldIndex, id), b.after.IsPortUp(index, id); {
+		switch wasUp, isUp := b.before.canPortSend(oldIndex, id), b.after.canPortSend(index, id); {
 		case !b.before.HasReports() || !b.after.HasReports():
 		case wasUp && isUp:
 			b.comparePaths(index, provider)

@@ -104,8 +104,17 @@ func (s *Snapshot) IsMemberDown(popIndex int, memberIndex uint32) bool {
 	return state == vasterlinev1.MemberStatus_DOWN || state == vasterlinev1.MemberStatus_UNKNOWN && s.GetPoPState(popIndex) == vasterlinev1.PopStatus_DOWN
 }
 
-// IsPortUp reports whether any path from a port of the PoP at index works.
+// IsPortUp reports whether a port of the PoP at index has a working path in each direction.
 func (s *Snapshot) IsPortUp(index, provider int) bool {
+	for peer := range s.PoPs {
+		if s.Topology.Path(peer, index, provider).State != solver.PathDown {
+			return s.canPortSend(index, provider)
+		}
+	}
+	return false
+}
+
+func (s *Snapshot) canPortSend(index, provider int) bool {
 	for peer := range s.PoPs {
 		if s.Topology.Path(index, peer, provider).State != solver.PathDown {
 			return true

@@ -117,3 +117,18 @@ func TestDrainOfAnUnreachablePoPNeedsReportsOfItsSites(t *testing.T) {
 		assert.True(b.t, b.waitUntilSafeToStop(iad))
 	})
 }
+
+func TestDrainOfTheLastActiveMemberWaitsForThatOfItsPoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 4, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
+		b.members[iad][0].stop()
+		b.setMemberDrained(b.members[iad][1], true)
+		for _, isPoPDrained := range []bool{false, true} {
+			b.setDrained(iad, isPoPDrained)
+			time.Sleep(drainTimeout)
+			require.Equal(b.t, isPoPDrained, b.getPoPStatus(iad).GetMembers()[1].GetDrain().GetSafeToStop())
+		}
+		b.members[iad][1].stop()
+		b.assertNoLoss(observeFlows([]*flow{b.startFlow(voice, iad, sin), b.startFlow(voice, sin, iad)}, time.Second, func() {}))
+	})
+}

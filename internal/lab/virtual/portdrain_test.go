@@ -2,9 +2,12 @@ package virtual
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/expfmt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -69,5 +72,44 @@ func TestPortDrainIgnoresSecondCopies(t *testing.T) {
 		b.drainFirstPort(iad)
 		require.True(b.t, b.waitUntilSafeToStop(iad))
 		b.assertNoLoss(observeFlows(flows, 2*time.Second, func() { b.disconnectPorts("a") }))
+	})
+}
+
+func TestPortWithAOneWayOutageIsDown(t *testing.T) {
+	for _, direction := range []string{"from", "to"} {
+		for _, popCount := range []int{2, 4} {
+			t.Run(fmt.Sprint(direction, popCount), func(t *testing.T) {
+				t.Parallel()
+				runBackbone(t, backboneOptions{seed: 11, popCount: popCount}, func(b *backbone) {
+					undo := b.network.applyFault("{action: set_paths, providers: a, down: true, one_way: true, " + direction + ": iad}")
+					for _, isDown := range []bool{true, false} {
+						time.Sleep(stableTime)
+						assert.Equal(b.t, isDown, !b.getPoPStatus(iad).GetPorts()[0].GetUp())
+						text, err := testutil.CollectAndFormat(b.pops[iad].node, expfmt.TypeTextPlain, "vasterline_pop_port_down")
+						require.NoError(b.t, err)
+						assert.Equal(b.t, isDown, strings.Contains(string(text), `{provider="a"} 1`))
+						assert.Contains(b.t, string(text), `{provider="b"} 0`)
+						undo()
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRedeclaredPortHasItsRealRate(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 11, popCount: 3}, func(b *backbone) {
+		object := b.pops[iad].object
+		for _, ports := range [][]*v1.Port{object.GetPorts()[1:], object.GetPorts()} {
+			object.Ports = ports
+			b.putObjects(v1.NewObject(object))
+			for range 20 {
+				time.Sleep(100 * time.Millisecond)
+				for _, port := range append(b.getPoPStatus(iad).GetPorts(), b.getPoPStatus(lhr).GetPorts()...) {
+					require.Less(b.t, max(port.GetOutbound().GetRateMbps(), port.GetInbound().GetRateMbps()), 1.0)
+				}
+			}
+		}
 	})
 }
