@@ -160,8 +160,16 @@ func (c *Client) Watch(ctx context.Context, handle func(*vasterlinev1.ConfigUpda
 		})
 }
 
-// Backup returns the content of a backup file.
+// Backup returns the content of a backup file. If ctx has no deadline, it fails after 30 s without data.
 func (c *Client) Backup(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(defaultCallTimeout, func() {
+		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+			cancel()
+		}
+	})
+	defer idleTimer.Stop()
 	var content []byte
 	err := receiveWithRetries(ctx, c.pool,
 		func(ctx context.Context) (*connect.ServerStreamForClient[vasterlinev1.BackupResponse], error) {
@@ -169,6 +177,7 @@ func (c *Client) Backup(ctx context.Context) ([]byte, error) {
 			return c.Cluster.Backup(ctx, connect.NewRequest(&vasterlinev1.BackupRequest{}))
 		},
 		func(response *vasterlinev1.BackupResponse) error {
+			idleTimer.Reset(defaultCallTimeout)
 			content = append(content, response.GetChunk()...)
 			return nil
 		})

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 )
 
@@ -64,6 +65,11 @@ func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
 
 func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		if apply, ok := request.Any().(*vasterlinev1.ApplyRequest); ok {
+			if err := checkSelectors(apply); err != nil {
+				return nil, err
+			}
+		}
 		message := request.Any().(proto.Message).ProtoReflect()
 		field := message.Descriptor().Fields().ByName("request_id")
 		isWrite := field != nil

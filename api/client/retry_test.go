@@ -1,7 +1,12 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -19,4 +24,22 @@ func TestRejectedRetryDoesNotHideUnknownOutcome(t *testing.T) {
 			assert.Equal(t, expected, Classify(err), err)
 		}
 	}
+}
+
+func TestBackupWithoutADeadlineEnds(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{})
+	synctest.Test(t, func(t *testing.T) {
+		client, err := New(options)
+		require.NoError(t, err)
+		start := time.Now()
+		client.pool.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			if time.Since(start) > 2*defaultCallTimeout {
+				panic("Backup is still retrying")
+			}
+			return nil, errors.New("refused")
+		}
+		_, err = client.Backup(t.Context())
+		require.ErrorContains(t, err, "refused")
+		require.Equal(t, defaultCallTimeout, time.Since(start))
+	})
 }
