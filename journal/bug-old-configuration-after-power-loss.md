@@ -14,6 +14,9 @@ a paused virtual machine whose wall clock is corrected afterwards.
 configuration after each unclean stop would end restarts without a controller. Both break a promise in a more common case. A pause that stops both clocks
 cannot be seen on the host.
 
+Waiting a bounded time for the sync would gain nothing either. The PoP would then lose power before it applies the update, and restart with the same
+disk and the same old configuration. What remains is the limit of every isolated PoP: it cannot hear of a change.
+
 **Cost.** Two syncs per update, in the background. A clock that is set forward costs one catch-up, of at most 1.75 s.
 
 **Tests.** `TestUpdateIsSyncedWithoutDelay`, `TestSuspensionThatStopsTheMonotonicClockClosesGate`, and for the open part

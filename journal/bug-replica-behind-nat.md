@@ -1,10 +1,14 @@
 # A replica behind a NAT cannot use one port on two providers
 
-**Found by** an independent model tester of the operator's tools. This bug is open.
+**Found by** an independent model tester of the operator's tools.
 
 **Symptom.** `controller init` with two public addresses that the host lacks fails with "0.0.0.0:7400 is used by another port".
 
 **Cause.** The command cannot know which local address each NAT maps to, so both ports get the wildcard. One shared socket would
-not choose the provider that a datagram leaves by. A fix needs a new flag for the listen addresses, and was not tried.
+not choose the provider that a datagram leaves by.
 
-**Test.** `TestReplicaBehindNATInitializesWithTwoProviders`.
+**Fix.** The manual states the limit, and the error now names the cause and the remedy: one UDP port per provider.
+
+**Rejected.** Binding the advertised addresses would make `init` succeed with a replica that receives nothing. A flag for the listen addresses would be a new feature.
+
+**Test.** `TestReplicaBehindNATNeedsOneUDPPortPerProvider`.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/profile"
 )
 
@@ -31,14 +30,19 @@ func TestRemovedReplicaDoesNotListTheCluster(t *testing.T) {
 	assert.Regexp(t, `"replica": +"c1"`, s.runCommand("replica", "list", "-o", "json"))
 }
 
-func TestReplicaBehindNATInitializesWithTwoProviders(t *testing.T) {
-	directory := t.TempDir()
-	var output strings.Builder
-	code := Run([]string{
-		"controller", "init", "--name", "c0", "--address", "a=192.0.2.1:7400", "--address", "b=198.51.100.1:7400",
-		"--config", directory + "/controller.yaml", "--data-directory", directory + "/data", "--credentials-directory", directory + "/credentials",
-	}, strings.NewReader(""), &output, &output)
-	knownbug.ExpectFailure(t, "journal/bug-replica-behind-nat.md", knownbug.Deterministic, func(t require.TestingT) {
-		require.Zero(t, code, &output)
-	})
+func TestReplicaBehindNATNeedsOneUDPPortPerProvider(t *testing.T) {
+	initialize := func(secondAddress string) (code int, output string) {
+		directory := t.TempDir()
+		var builder strings.Builder
+		code = Run([]string{
+			"controller", "init", "--name", "c0", "--address", "a=192.0.2.1:7400", "--address", "b=" + secondAddress,
+			"--config", directory + "/controller.yaml", "--data-directory", directory + "/data", "--credentials-directory", directory + "/credentials",
+		}, strings.NewReader(""), &builder, &builder)
+		return code, builder.String()
+	}
+	code, output := initialize("198.51.100.1:7400")
+	assert.NotZero(t, code)
+	assert.Contains(t, output, "behind a NAT, give each provider its own UDP port")
+	code, output = initialize("198.51.100.1:7401")
+	assert.Zero(t, code, output)
 }

@@ -59,7 +59,7 @@ func validatePorts(ports []Port) error {
 		err = cmp.Or(
 			checkKey(port.Listen.Port() != 0, keyPath+"listen", "an IP address and a non-zero port are required"),
 			checkKey(!slices.ContainsFunc(ports[:index], func(other Port) bool { return HasListenConflict(other.Listen, port.Listen) }),
-				keyPath+"listen", "%s is used by another port", port.Listen),
+				keyPath+"listen", "%s is used by another port; behind a NAT, give each provider its own UDP port", port.Listen),
 			checkKey(port.Provider == "" || !slices.ContainsFunc(ports[:index], func(other Port) bool { return other.Provider == port.Provider }),
 				keyPath+"provider", "%q is used by another port", port.Provider),
 		)
