@@ -15,6 +15,7 @@ import (
 	"vasterline.dev/vasterline/internal/hostroute"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 	"vasterline.dev/vasterline/internal/statefile"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 const (
@@ -28,13 +29,15 @@ func saveAssignment(directory string, assignment *vasterlinev1.Assignment) error
 	return statefile.WriteJSON(directory, assignmentFile, assignment)
 }
 
-// loadLatestAssignment returns the copy in the credentials directory if the data directory has no usable one.
+// loadLatestAssignment returns the newer of the two copies, because either disk can be full or reverted.
 func loadLatestAssignment(config nodeconfig.Common) (*vasterlinev1.Assignment, error) {
-	assignment := &vasterlinev1.Assignment{}
-	if statefile.ReadJSON(config.DataDirectory, assignmentFile, assignment) == nil && len(assignment.Pops) > 0 {
-		return assignment, nil
+	dataCopy, credentialsCopy := &vasterlinev1.Assignment{}, &vasterlinev1.Assignment{}
+	isUsable := statefile.ReadJSON(config.DataDirectory, assignmentFile, dataCopy) == nil && len(dataCopy.Pops) > 0
+	err := statefile.ReadJSON(config.CredentialsDirectory, assignmentFile, credentialsCopy)
+	if isUsable && (err != nil || !wire.NewConfigVersion(credentialsCopy).IsAfter(wire.NewConfigVersion(dataCopy))) {
+		return dataCopy, nil
 	}
-	return assignment, statefile.ReadJSON(config.CredentialsDirectory, assignmentFile, assignment)
+	return credentialsCopy, err
 }
 
 // assignmentInstaller installs and stores an edge's latest assignment, outside the forwarding path.

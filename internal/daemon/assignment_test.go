@@ -64,3 +64,15 @@ func TestDamagedAssignmentFallsBackToJoin(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, assignment.Revision)
 }
+
+func TestNewerOfTheStoredAssignmentsIsLoaded(t *testing.T) {
+	config := nodeconfig.Common{DataDirectory: t.TempDir(), CredentialsDirectory: t.TempDir()}
+	for _, directories := range [][2]string{{config.DataDirectory, config.CredentialsDirectory}, {config.CredentialsDirectory, config.DataDirectory}} {
+		for index, directory := range directories {
+			require.NoError(t, saveAssignment(directory, &vasterlinev1.Assignment{Revision: uint64(14 + index), Pops: []*vasterlinev1.PopEndpoint{{}}}))
+		}
+		assignment, err := loadLatestAssignment(config)
+		require.NoError(t, err)
+		assert.EqualValues(t, 15, assignment.Revision)
+	}
+}

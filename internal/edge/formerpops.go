@@ -81,7 +81,8 @@ func (r *receiver) checkFormerPoPs() time.Duration {
 }
 
 func (r *receiver) endAddressTrial(current *popLink) {
-	if fallback := current.fallback; current.workingUplinks == 0 {
+	// With a shared address, a working link is no evidence for the fallback, which would stay in use for good.
+	if fallback := current.fallback; current.workingUplinks == 0 || fallback.isInUse && hasSharedAddress(&fallback.config, &current.config) {
 		fallback.isInUse, fallback.trialEndsAt = !fallback.isInUse, r.Now()+addressTrialDuration
 		r.configurePeers(current)
 	} else if !fallback.isInUse {
@@ -89,6 +90,15 @@ func (r *receiver) endAddressTrial(current *popLink) {
 		r.updateFormerPoPs()
 		r.publishAssignment()
 	}
+}
+
+func hasSharedAddress(a, b *mesh.PeerConfig) bool {
+	for provider, address := range a.Addresses {
+		if address.Remote.IsValid() && address.Remote == b.Addresses[provider].Remote {
+			return true
+		}
+	}
+	return false
 }
 
 // queryKeys asks two other PoPs whether a former one has been revoked, which no assignment shows.

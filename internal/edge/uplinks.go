@@ -133,7 +133,7 @@ func (r *receiver) configurePeers(current *popLink) {
 	for _, peer := range current.peers.ListPeers() {
 		config, uplink := current.config, peer.Uplink()
 		if fallback := current.fallback; fallback != nil && fallback.isInUse {
-			config.Addresses, config.Providers, config.Drained = fallback.config.Addresses, fallback.config.Providers, fallback.config.Drained
+			config.Addresses, config.Providers = fallback.config.Addresses, fallback.config.Providers
 		}
 		declared := r.node.options.Uplinks[uplink.Index]
 		config.SendKbps, config.ReceiveKbps = uint32(1e3*declared.UploadMbps), uint32(1e3*declared.DownloadMbps)

@@ -48,6 +48,7 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 		}
 	}
 	for _, prefixes := range [...][]netip.Prefix{site.Prefixes, site.BackupPrefixes} {
+		maphash.WriteComparable(&digest, len(prefixes))
 		for _, prefix := range prefixes {
 			maphash.WriteComparable(&digest, prefix)
 		}

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -163,5 +164,43 @@ func TestEdgeOutlastsWrongAddressesOfItsPoP(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		require.True(b.t, b.sites[0].node.IsReady())
 		require.Empty(b.t, b.sites[0].assignment.Load().GetFormerPops())
+	})
+}
+
+// The PoP starts while the edge tries its previous addresses, of which all but one still work.
+func TestEdgeAdoptsTheNewAddressOfOnePort(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 3}, func(b *backbone) {
+		b.assignPoPs(b.pops[0].object.GetName(), b.pops[1].object.GetName())
+		previous := proto.CloneOf(b.pops[0].object)
+		port := previous.GetPorts()[0]
+		port.Address = port.GetAddress()[:len(port.GetAddress())-1]
+		b.putObjects(v1.NewObject(previous))
+		time.Sleep(30 * time.Second)
+		require.Empty(b.t, b.sites[0].assignment.Load().GetFormerPops())
+		b.pops[0].stop()
+		b.putObjects(v1.NewObject(b.pops[0].object))
+		time.Sleep(14 * time.Second)
+		b.startPoP(0)
+		time.Sleep(30 * time.Second)
+		require.Empty(b.t, b.sites[0].assignment.Load().GetFormerPops())
+	})
+}
+
+func TestEdgeLearnsThatItsBackupPrefixBecameItsOwn(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 13, popCount: 2}, func(b *backbone) {
+		owner, backup, shared := b.sites[0], b.sites[1], []string{"10.250.0.0/24"}
+		original := [][]string{owner.object.GetPrefixes(), backup.object.GetPrefixes()}
+		for range 2 {
+			owner.object.Prefixes, owner.object.BackupPrefixes = slices.Concat(original[0], shared), nil
+			backup.object.Prefixes, backup.object.BackupPrefixes = original[1], shared
+			b.putObjects(v1.NewObject(owner.object), v1.NewObject(backup.object))
+			time.Sleep(10 * time.Second)
+			require.Empty(b.t, owner.assignment.Load().GetBackupPrefixes())
+			require.Equal(b.t, shared, backup.assignment.Load().GetBackupPrefixes())
+			owner, backup = backup, owner
+			slices.Reverse(original)
+		}
 	})
 }
