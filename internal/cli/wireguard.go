@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -66,7 +67,17 @@ func (c *apiCall) enrollRouter(ctx context.Context, object *vasterlinev1.Object,
 	if site.SecondIdentity != nil || site.Identity != nil && !bytes.Equal(site.Identity.PublicKey, publicKey) {
 		return fmt.Errorf("site %q already has another key; run `vasterline revoke site %s` first", site.Name, site.Name)
 	}
-	_, err = c.Apply(ctx, vasterlinev1.NewSetIdentity(vasterlinev1.KindSite, site.Name, publicKey).WithExpectedRevision(object.Revision))
+	operation := vasterlinev1.NewSetIdentity(vasterlinev1.KindSite, site.Name, publicKey).WithExpectedRevision(object.Revision)
+	operation.GetSetIdentity().IsWireguardRouter = true
+	_, markErr := c.Apply(ctx, operation)
+	if code := connect.CodeOf(markErr); code != connect.CodeInvalidArgument && code != connect.CodeFailedPrecondition {
+		return markErr
+	}
+	// A replica of 0.2.0 lacks the field. Any other cause fails this request too.
+	operation.GetSetIdentity().IsWireguardRouter = false
+	if _, err = c.Apply(ctx, operation); err == nil {
+		fmt.Fprintf(c.stderr, "warning: a join of %s/1 can evict this router until you repeat the command with all replicas upgraded: %v\n", site.Name, markErr)
+	}
 	return err
 }
 
@@ -94,7 +105,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 	case portIndex < 0:
 		return "", fmt.Errorf("pop %q has no port on provider %q", pop.Name, provider)
 	}
-	routes, err := c.listTenantRoutes(ctx, site)
+	routes, err := c.listTenantRoutes(ctx, site, pop)
 	members := pop.ListJoinedMembers()
 	member := members[max(slices.IndexFunc(members, func(member *vasterlinev1.Member) bool { return !member.Drained }), 0)]
 	port, publicKey := pop.Ports[portIndex], member.Identity.WireguardPublicKey
@@ -105,16 +116,45 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 		base64.StdEncoding.EncodeToString(publicKey), member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 
-// listTenantRoutes returns the prefixes of the other sites of site's tenant.
-func (c *apiCall) listTenantRoutes(ctx context.Context, site *vasterlinev1.Site) (routes []string, err error) {
+// listTenantRoutes returns the prefixes of the other sites of site's tenant, without the addresses of pop.
+func (c *apiCall) listTenantRoutes(ctx context.Context, site *vasterlinev1.Site, pop *vasterlinev1.Pop) (routes []string, err error) {
 	objects, err := c.List(ctx, &vasterlinev1.ListRequest{Kind: vasterlinev1.KindSite, Tenant: site.Tenant})
 	for _, object := range objects {
 		routes = site.AppendRoutesTo(routes, object.GetSite())
 	}
+	for _, member := range pop.ListMembers() { // The router may roam to any port.
+		for _, port := range pop.Ports {
+			address, _ := netip.ParseAddrPort(member.Addresses[port.Provider]) // The controller has validated every address.
+			routes = excludeAddress(routes, address.Addr().Unmap())
+		}
+	}
+	// A part of a split route may equal a prefix of the site, which wg-quick cannot route a second time.
+	routes = slices.DeleteFunc(routes, func(route string) bool {
+		return slices.Contains(site.Prefixes, route) || slices.Contains(site.BackupPrefixes, route)
+	})
 	if err == nil && len(routes) == 0 {
 		err = fmt.Errorf("no other site of tenant %q has a prefix, so the file would have no routes", site.Tenant)
 	}
 	return routes, err
+}
+
+// excludeAddress splits each of routes that contains address, which wg-quick would route into the tunnel. It
+// keeps a default route, for which wg-quick exempts the tunnel's own datagrams.
+func excludeAddress(routes []string, address netip.Addr) (remaining []string) {
+	for _, route := range routes {
+		prefix, _ := netip.ParsePrefix(route) // The controller has validated every prefix.
+		if prefix.Bits() == 0 || !prefix.Contains(address) {
+			remaining = append(remaining, route)
+			continue
+		}
+		for bit := prefix.Bits(); bit < address.BitLen(); bit++ {
+			flipped := address.AsSlice()
+			flipped[bit/8] ^= 0x80 >> (bit % 8)
+			neighbor, _ := netip.AddrFromSlice(flipped)
+			remaining = append(remaining, netip.PrefixFrom(neighbor, bit+1).Masked().String())
+		}
+	}
+	return remaining
 }
 
 // formatUnreachableRoutes returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of

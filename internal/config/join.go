@@ -49,11 +49,19 @@ func (t *transaction) joinNode(request *vasterlinev1.JoinRequest, existingReplic
 	return nil
 }
 
-// CheckEdgeReplacement keeps a join that was meant to add an edge from evicting the one that runs.
+// CheckEdgeReplacement keeps a join that was meant to add an edge from evicting the edge or router that runs.
 func (s *State) CheckEdgeReplacement(joinToken *vasterlinev1.Token) *Error {
 	key := s.parseNodeKey(joinToken.Subject.Kind, joinToken.Subject.Name)
 	kind, name := key.getKindAndName()
-	if kind != vasterlinev1.KindSite || s.findByKey(key.objectKey).GetNodeIdentity(key.index) == nil || joinToken.ReplacesEdge {
+	object := s.findByKey(key.objectKey)
+	switch {
+	case kind != vasterlinev1.KindSite || joinToken.ReplacesEdge:
+		return nil
+	case len(object.GetIdentity().GetWireguardPublicKey()) > 0:
+		return newError(connect.CodeAlreadyExists,
+			"site %q has a WireGuard router, whose tunnel any edge would end; to replace it, use a token from `vasterline token join site %s --replace`",
+			name, vasterlinev1.FormatNodeName(name, 0))
+	case object.GetNodeIdentity(key.index) == nil:
 		return nil
 	}
 	return newError(connect.CodeAlreadyExists,

@@ -68,6 +68,19 @@ func (t *transaction) setIdentity(key nodeKey, publicKey []byte) *Error {
 	return nil
 }
 
+// enrollRouter is setIdentity for the key of a stock WireGuard router.
+func (t *transaction) enrollRouter(key nodeKey, publicKey []byte) *Error {
+	if err := t.setIdentity(key, publicKey); err != nil {
+		return err
+	}
+	site := t.next.findByKey(key.objectKey).GetSite()
+	if site.GetIdentity() == nil || site.SecondIdentity != nil {
+		return newFieldError("is_wireguard_router", "requires a public_key, and a site without a second edge")
+	}
+	site.Identity.WireguardPublicKey = publicKey
+	return nil
+}
+
 // deleteJoinTokens deletes the token of one node of object, or those of all if key has no index.
 func (t *transaction) deleteJoinTokens(key nodeKey, object *vasterlinev1.Object) {
 	kind, name := key.getKindAndName()

@@ -292,6 +292,7 @@ type Identity struct {
 	// X25519 key of the node's Noise handshakes. Unique in the cluster.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// X25519 key of a PoP's WireGuard tunnels. A PoP without one serves no WireGuard sites.
+	// For a site, it equals `public_key` if that was enrolled with `is_wireguard_router`.
 	WireguardPublicKey []byte `protobuf:"bytes,3,opt,name=wireguard_public_key,json=wireguardPublicKey,proto3" json:"wireguard_public_key,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
