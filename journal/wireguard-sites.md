@@ -46,6 +46,8 @@ key when it joins. One that joined earlier keeps the shared key until it joins a
 
 ## Failover
 
+This was the first design. [Probes](bug-wireguard-liveness.md) and [stored addresses](bug-wireguard-pop-failure.md) have replaced all but the third item.
+
 - **Port.** WireGuard roams to the source of the latest authentic datagram. Sending from a second port while the first
   is down gave gaps of 131, 185, 189 and 185 ms with nothing installed on the router.
 - **Liveness.** The first idea was a keepalive every second and a 3 s timeout. But WireGuard restarts the persistent

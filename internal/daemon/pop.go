@@ -128,6 +128,8 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 		})
 		p.registry.MustRegister(endpoint, forwarder, controlAgent, forwarder.SpreadConfig(controlAgent, credentials.Verifier()))
 		p.siteRegistry.MustRegister(siteCollector(forwarder.CollectSiteMetrics))
-		return p.runNode(ctx, forwarder, controlAgent.Run)
+		return p.runNode(ctx, forwarder, controlAgent.Run, func(ctx context.Context) {
+			persistRouterEndpoints(ctx, forwarder, config.DataDirectory, p.logger)
+		})
 	})
 }

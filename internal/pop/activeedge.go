@@ -108,11 +108,11 @@ func (s *siteEdges) mayBeInQuarantine(now time.Duration) bool {
 }
 
 // acceptCopy reports whether to send a copy of a packet to the site.
-func (s *attachedSite) acceptCopy(now time.Duration, tag wire.SequenceTag, copyNumber uint8) bool {
+func (n *Node) acceptCopy(s *attachedSite, now time.Duration, tag wire.SequenceTag, copyNumber uint8) bool {
 	switch {
 	case !tag.IsDivergent:
-	case !s.hasEdge() && copyNumber != 0: // A router eliminates nothing, and another PoP may be handing it copy 0.
-		return false
+	case !s.hasEdge():
+		return (copyNumber == 0 || n.acceptsSecondCopy(s)) && s.delivered.AcceptTag(tag)
 	case s.edges.mayBeInQuarantine(now):
 		return s.delivered.AcceptCopy(tag, copyNumber)
 	}

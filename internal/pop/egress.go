@@ -93,7 +93,7 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 	}
 	treatment, copyNumber := delivery.Treatment, delivery.Copy
 	// No one machine sees all divergent copies, so the packet is counted where copy 0 arrives.
-	isAccepted := site.acceptCopy(w.Now(), redundancy.GetScopedTag(&packet), copyNumber)
+	isAccepted := w.node.acceptCopy(site, w.Now(), redundancy.GetScopedTag(&packet), copyNumber)
 	if packet.Tag.IsDivergent && copyNumber == 0 || !packet.Tag.IsDivergent && isAccepted {
 		w.usage.AddBytes(usage.NewKey(delivery.Site, delivery.Class, usage.Received, delivery.Ingress), len(packet.Data))
 	}

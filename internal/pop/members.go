@@ -45,6 +45,8 @@ type self struct {
 	// isRouterListDue makes the next update list the routers, however recent routersListedAt is.
 	isRouterListDue atomic.Bool
 	routersListedAt time.Duration
+	// hasLegacySibling means that a working sibling may hand over a router's packets without their tags.
+	hasLegacySibling atomic.Bool
 	// listedSiblings is the set of members that were working and ready at routersListedAt.
 	listedSiblings wire.MemberSet
 	watchesSentAt  time.Duration
@@ -280,7 +282,7 @@ func selectNextLink(next *neighbor, header wire.RouteHeader) *memberLink {
 	if header.Index() == header.SegmentCount()-1 {
 		return next.findLink(header.Egress().Index)
 	}
-	return next.selectLink(header.FlowLabel(), header.Copy())
+	return next.selectLinkByHash(header.FlowLabel(), header.Copy())
 }
 
 // reportEgressMember tells the ingress of header if it has sealed the payload for a member that it should avoid.

@@ -26,6 +26,8 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.handleTraceReply(sender, reply)
 	} else if notice, _, ok := wire.ParseMessage[wire.MemberNotice](encoded); ok {
 		w.handleMemberNotice(notice)
+	} else if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
+		return w.handleRemoteRouterList(header.Ingress(), list)
 	} else {
 		return w.handleConfigMessage(w.config.findLink(header.Ingress()), reverseSegments(header), encoded)
 	}
@@ -183,6 +185,9 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	}
 	if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
 		return w.handleRouterList(sender, list)
+	}
+	if _, list, ok := wire.ParseMessage[wire.LostRouterList](encoded); ok {
+		return w.handleLostRouterList(sender, list)
 	}
 	if suspicion, _, ok := wire.ParseMessage[wire.PathSuspicion](encoded); ok {
 		w.handlePathSuspicion(suspicion)

@@ -26,6 +26,7 @@ type neighbor struct {
 	changedAt atomic.Int64
 	// hasUnreportedLoss means that the link to the PoP is lossy, unlike that of the designated member.
 	hasUnreportedLoss atomic.Bool
+	routers           remoteRouters
 
 	// These are guarded by Node.backboneMutex.
 	link        failover.Neighbor
@@ -44,6 +45,8 @@ type memberLink struct {
 	reachedSiblings atomic.Uint32
 	// verifiedAt is when the member last sent its status, or was asked for it.
 	verifiedAt atomic.Int64
+	// lostRouterListBootID is 0, or 1 plus the boot ID with which the member last sent a wire.LostRouterList.
+	lostRouterListBootID atomic.Uint64
 	// loads is for a member of this PoP.
 	loads receivedLoads
 	// relayedResponse is the last handshake response that was sent on untested routes.
@@ -66,8 +69,16 @@ func (n *neighbor) findLink(index wire.MemberIndex) *memberLink { return n.links
 // getLink returns the link that stands for the whole PoP.
 func (n *neighbor) getLink() *memberLink { return n.findLink(n.members.GetView().Representative) }
 
-// selectLink returns the link to the member for key, a site ID or a flow label.
-func (n *neighbor) selectLink(key uint32, copyNumber uint8) *memberLink {
+// selectLink returns the link to the member that gets a copy of the packets for a site.
+func (n *neighbor) selectLink(siteID uint32, copyNumber uint8) *memberLink {
+	if owner, ok := n.routers.findOwner(wire.SiteID(siteID)); ok && n.members.GetView().Working.Contains(owner) {
+		return n.findLink(owner)
+	}
+	return n.selectLinkByHash(siteID, copyNumber)
+}
+
+// selectLinkByHash returns the link to the member for key, a site ID or a flow label.
+func (n *neighbor) selectLinkByHash(key uint32, copyNumber uint8) *memberLink {
 	return n.findLink(n.members.GetView().SelectMember(key, copyNumber))
 }
 

@@ -55,12 +55,13 @@ type Node struct {
 	id     wire.PoPID
 	logger *slog.Logger
 	// portNames holds the provider of each local address.
-	portNames []string
-	mesh      *mesh.Node
-	workers   []*worker
-	tracker   *failover.Tracker
-	routers   *wireguard.Server
-	capacity  capacity.Node
+	portNames     []string
+	portAddresses []netip.AddrPort
+	mesh          *mesh.Node
+	workers       []*worker
+	tracker       *failover.Tracker
+	routers       *wireguard.Server
+	capacity      capacity.Node
 	// isFolding is set while a worker passes its receptionBuffer for a provider to capacity.
 	isFolding [wire.MaxProviders]atomic.Bool
 	// exchange is nil without SpreadConfig.
@@ -113,6 +114,7 @@ func New(options Options) (*Node, error) {
 	for _, name := range node.portNames {
 		socketOptions.Addresses = append(socketOptions.Addresses, options.Ports[name])
 	}
+	node.portAddresses = socketOptions.Addresses
 	conns, err := options.Listen(socketOptions)
 	if err != nil {
 		return nil, err

@@ -1,8 +1,8 @@
 package pop
 
 import (
-	"encoding/binary"
 	"slices"
+	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -11,6 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/session"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -21,50 +22,38 @@ type routerHost struct{ *Node }
 func (h routerHost) AdmitRouter(publicKey session.PublicKey) *wireguard.Tunnel {
 	h.configMutex.Lock()
 	defer h.configMutex.Unlock()
-	site := h.snapshot.Load().policy.SiteByKey(publicKey)
+	tunnel := h.findOrOpenTunnel(publicKey, mesh.Address{})
+	if tunnel != nil {
+		tunnel.RecordInitiation()
+	}
+	return tunnel
+}
+
+// findOrOpenTunnel returns nil unless this PoP serves a router with publicKey. The caller holds configMutex.
+func (n *Node) findOrOpenTunnel(publicKey session.PublicKey, storedAddress mesh.Address) *wireguard.Tunnel {
+	site := n.snapshot.Load().policy.SiteByKey(publicKey)
 	if site == nil || site.PublicKeys[1] != (session.PublicKey{}) { // A router and an edge would keep evicting each other.
 		return nil
 	}
-	if tunnel := h.sites.find(site.ID).findOwnTunnel(); tunnel != nil {
+	if tunnel := n.sites.find(site.ID).findOwnTunnel(); tunnel != nil {
 		return tunnel
 	}
-	if !slices.Contains(site.PoPs, h.id) {
+	if !slices.Contains(site.PoPs, n.id) {
 		return nil
 	}
 	attached := &attachedSite{id: site.ID}
-	tunnel, err := h.routers.OpenTunnel(publicKey, routerSite{attached, h.selectSiteWorker(site.ID)})
+	tunnel, err := n.routers.OpenTunnel(publicKey, routerSite{attached, n.selectSiteWorker(site.ID)}, storedAddress)
 	if err != nil {
-		h.logger.Warn("cannot open a WireGuard tunnel", "site", site.Name, "error", err)
+		n.logger.Warn("cannot open a WireGuard tunnel", "site", site.Name, "error", err)
 		return nil
 	}
 	attached.tunnel = tunnel
-	h.attachSite(attached, site)
+	n.attachSite(attached, site)
 	return tunnel
 }
 
 func (h routerHost) SendDatagram(datagram []byte, address mesh.Address) {
 	h.mesh.SendForeignDatagram(datagram, address)
-}
-
-func (h routerHost) FindBackupPort(localIndex int) (int, bool) {
-	config := h.snapshot.Load()
-	if provider, ok := config.findProvider(localIndex); ok && h.mesh.Monitor.IsPortDown(provider) {
-		for backup := range config.ports.Providers.All() {
-			if !h.mesh.Monitor.IsPortDown(backup) {
-				return config.ports.Addresses[backup].LocalIndex, true
-			}
-		}
-	}
-	return 0, false
-}
-
-func (s *snapshot) findProvider(localIndex int) (wire.ProviderID, bool) {
-	for provider := range s.ports.Providers.All() {
-		if s.ports.Addresses[provider].LocalIndex == localIndex {
-			return provider, true
-		}
-	}
-	return wire.AnyProvider, false
 }
 
 // routerSite is the wireguard.Site of one router. One worker takes all its packets, in order.
@@ -79,8 +68,21 @@ func (s routerSite) HandlePacket(packet []byte) {
 
 // HandleConnectedRouter lists the router ahead of its first packet, whose reply may reach any member.
 func (s routerSite) HandleConnectedRouter() {
-	s.worker.submitRouterList(binary.BigEndian.AppendUint32(nil, uint32(s.attached.id)))
+	s.worker.submitRouterList(wire.RouterList{}, appendSiteID(nil, s.attached.id))
 	s.worker.node.self.isRouterListDue.Store(true) // That datagram may be lost.
+}
+
+// HandleLostRouter tells the siblings and the senders at once, because a backup site may be waiting.
+func (s routerSite) HandleLostRouter() {
+	s.worker.submitRouterList(wire.LostRouterList{}, appendSiteID(nil, s.attached.id))
+	s.worker.node.self.isRouterListDue.Store(true)
+	s.worker.submitTask(func() { s.worker.announceSiteFailure(s.attached) })
+}
+
+func (s routerSite) HasBackup() bool {
+	table := s.worker.node.snapshot.Load().policy
+	site := table.Site(s.attached.id)
+	return site != nil && table.HasBackup(site)
 }
 
 func (s routerSite) HandleIdleRouter() {
@@ -123,6 +125,20 @@ func (w *worker) sendRouterPacket(site *attachedSite, packet []byte) drop.Reason
 		}
 	}
 	return drop.TooBig
+}
+
+// acceptsSecondCopy reports whether this member sees, and so can eliminate, all copies that may reach the router of
+// site. The router eliminates nothing, and has one tunnel at a time. Its previous tunnel may have delivered copy 0.
+func (n *Node) acceptsSecondCopy(site *attachedSite) bool {
+	tunnel := site.findOwnTunnel()
+	return tunnel != nil && tunnel.GetUptime() > redundancy.MaxCopyLag && !n.self.hasLegacySibling.Load()
+}
+
+// hasMovedAway reports whether senders no longer deliver the packets of the site id through this PoP.
+func (n *Node) hasMovedAway(now time.Duration, id wire.SiteID) bool {
+	config := n.snapshot.Load()
+	site := config.policy.Site(id)
+	return site == nil || !slices.Contains(config.findSiteMove(now, site).candidates, n.id)
 }
 
 func (n *Node) selectSiteWorker(id wire.SiteID) *worker { return n.workers[int(id)%len(n.workers)] }

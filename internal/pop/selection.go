@@ -81,7 +81,11 @@ func (s *snapshot) getDrainVersion(id wire.PoPID) uint64 {
 
 // findSiteMove returns a move that changes nothing unless site has just been assigned other PoPs.
 func (w *worker) findSiteMove(site *policy.Site) siteMove {
-	if move, isMoving := w.config.moves[site.ID]; isMoving && w.Now()-move.startedAt < wire.MoveOverlap {
+	return w.config.findSiteMove(w.Now(), site)
+}
+
+func (s *snapshot) findSiteMove(now time.Duration, site *policy.Site) siteMove {
+	if move, isMoving := s.moves[site.ID]; isMoving && now-move.startedAt < wire.MoveOverlap {
 		return move
 	}
 	return siteMove{previous: site.PoPs, candidates: site.PoPs}

@@ -2,7 +2,6 @@ package pop
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -68,41 +67,98 @@ func (s *attachedSite) findOwnTunnel() (tunnel *wireguard.Tunnel) {
 	return tunnel
 }
 
-// announceRouters also removes the routers that no member lists any more. The caller holds configMutex.
-func (n *Node) announceRouters(now time.Duration) {
-	var ready wire.MemberSet
-	for index := range n.siblings.members.GetView().Working.All {
-		if n.siblings.members.GetStatus(index).IsReady {
-			ready.Add(index)
+// findTunnelOwner returns the sibling that has the site's router, unless that runs version 0.2.0. s may be nil.
+func (s *attachedSite) findTunnelOwner() *memberLink {
+	if s != nil {
+		if tunnel, ok := s.tunnel.(*siblingTunnel); ok && tunnel.owner.supportsSitePackets() {
+			return tunnel.owner
 		}
 	}
+	return nil
+}
+
+// supportsSitePackets reports whether the current run of the member has sent a wire.LostRouterList.
+func (l *memberLink) supportsSitePackets() bool {
+	keys := l.peer.CurrentSession()
+	return keys != nil && l.lostRouterListBootID.Load() == 1+uint64(keys.Remote.BootID)
+}
+
+// announceRouters also removes the routers that no member lists any more, and those whose site has moved. The
+// caller holds configMutex.
+func (n *Node) announceRouters(now time.Duration) {
+	var ready wire.MemberSet
+	view, hasLegacySibling, hasUnreachableSibling := n.siblings.members.GetView(), false, false
+	for sibling := range n.siblings.allLinks {
+		if !view.Working.Contains(sibling.index) {
+			hasUnreachableSibling = true
+			continue
+		}
+		hasLegacySibling = hasLegacySibling || !sibling.supportsSitePackets()
+		if n.siblings.members.GetStatus(sibling.index).IsReady {
+			ready.Add(sibling.index)
+		}
+	}
+	n.self.hasLegacySibling.Store(hasLegacySibling)
 	if !n.self.isRouterListDue.Swap(false) && ready == n.self.listedSiblings && now-n.self.routersListedAt < routerListInterval {
 		return
 	}
 	n.self.routersListedAt, n.self.listedSiblings = now, ready
-	var list []byte
+	var working, lost []byte
+	hasRouters := false
 	for site := range n.sites.all {
-		if remote, ok := site.tunnel.(*siblingTunnel); ok && now-time.Duration(remote.listedAt.Load()) > routerListLifetime {
+		switch remote, isRemote := site.tunnel.(*siblingTunnel); {
+		case site.hasEdge():
+			continue
+		case n.hasMovedAway(now, site.id) || isRemote && now-time.Duration(remote.listedAt.Load()) > routerListLifetime:
 			n.detachSite(site)
-		} else if site.findOwnTunnel() != nil && site.getState() > health.Suspect {
-			list = binary.BigEndian.AppendUint32(list, uint32(site.id))
+		case isRemote:
+		case site.getState() > health.Suspect:
+			working = appendSiteID(working, site.id)
+		default:
+			lost = appendSiteID(lost, site.id)
 		}
+		hasRouters = true
 	}
-	n.workers[0].submitRouterList(list)
+	if hasRouters {
+		n.workers[0].submitRouterList(wire.LostRouterList{}, lost)
+	}
+	if len(working) > 0 {
+		n.workers[0].submitRouterList(wire.RouterList{}, working)
+	}
+	if hasUnreachableSibling {
+		n.workers[0].submitRemoteRouterList(working)
+	}
+	for remote := range n.snapshot.Load().allNeighbors {
+		remote.routers.removeExpired(now)
+	}
 }
 
-func (w *worker) submitRouterList(list []byte) {
-	for part := range slices.Chunk(list, routerListSize) {
+func appendSiteID(list []byte, id wire.SiteID) []byte {
+	return binary.BigEndian.AppendUint32(list, uint32(id))
+}
+
+func parseSiteIDs(list []byte) (ids []wire.SiteID, ok bool) {
+	for ; len(list) >= 4; list = list[4:] {
+		ids = append(ids, wire.SiteID(binary.BigEndian.Uint32(list)))
+	}
+	return ids, len(list) == 0
+}
+
+// submitRouterList sends list to each sibling, also if it is empty.
+func (w *worker) submitRouterList(message wire.Message, list []byte) {
+	for start := 0; start == 0 || start < len(list); start += routerListSize {
+		part := list[start:min(start+routerListSize, len(list))]
 		for sibling := range w.node.siblings.allLinks {
-			w.submitTask(func() { w.sendDirectMessage(sibling.peer, wire.RouterList{}, part) })
+			w.submitTask(func() { w.sendDirectMessage(sibling.peer, message, part) })
 		}
 	}
 }
 
-// attachSiblingRouter replaces only a way to the site that has stopped working.
+// attachSiblingRouter replaces only a way to the site that has stopped working. A tunnel is also down during
+// its first handshake, while the router's previous member still lists it.
 func (n *Node) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
 	site, attached := n.snapshot.Load().policy.Site(id), n.sites.find(id)
-	if site == nil || site.PublicKeys[0] == [32]byte{} {
+	if own := attached.findOwnTunnel(); site == nil || site.PublicKeys[0] == [32]byte{} || own != nil && own.IsConnecting() {
 		return
 	}
 	if attached.getState() <= health.Suspect {
@@ -114,23 +170,44 @@ func (n *Node) attachSiblingRouter(owner *memberLink, id wire.SiteID) {
 	}
 }
 
+func (n *Node) detachSiblingRouter(owner *memberLink, id wire.SiteID) {
+	if attached := n.sites.find(id); attached != nil {
+		if tunnel, ok := attached.tunnel.(*siblingTunnel); ok && tunnel.owner == owner {
+			n.detachSite(attached)
+		}
+	}
+}
+
 func (w *worker) handleRouterList(sender *memberLink, list []byte) drop.Reason {
-	if len(list)%4 != 0 {
+	return w.applyRouterList(sender, list, w.node.attachSiblingRouter)
+}
+
+func (w *worker) handleLostRouterList(sender *memberLink, list []byte) drop.Reason {
+	if keys := sender.peer.CurrentSession(); keys != nil {
+		sender.lostRouterListBootID.Store(1 + uint64(keys.Remote.BootID))
+	}
+	return w.applyRouterList(sender, list, w.node.detachSiblingRouter)
+}
+
+// applyRouterList calls updateSite for each site of list, under configMutex.
+func (w *worker) applyRouterList(sender *memberLink, list []byte, updateSite func(*memberLink, wire.SiteID)) drop.Reason {
+	ids, ok := parseSiteIDs(list)
+	if !ok {
 		return drop.Malformed
 	}
-	attachAndUnlock := func(ids []byte) {
+	updateAndUnlock := func() {
 		defer w.node.configMutex.Unlock()
-		for id := range slices.Chunk(ids, 4) {
-			w.node.attachSiblingRouter(sender, wire.SiteID(binary.BigEndian.Uint32(id)))
+		for _, id := range ids {
+			updateSite(sender, id)
 		}
 	}
 	if w.node.configMutex.TryLock() {
-		attachAndUnlock(list)
+		updateAndUnlock()
 	} else { // A worker must not wait for a large configuration update.
-		go func(ids []byte) {
+		go func() {
 			w.node.configMutex.Lock()
-			attachAndUnlock(ids)
-		}(slices.Clone(list))
+			updateAndUnlock()
+		}()
 	}
 	return drop.None
 }

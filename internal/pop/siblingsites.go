@@ -102,7 +102,7 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 
 // deliverToSite is deliverPacket, at a sibling if only that reaches the site. attached may be nil.
 func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
-	var sibling *memberLink
+	sibling := attached.findTunnelOwner()
 	if w.node.needsSibling(attached) {
 		sibling = w.node.findSiblingSite(delivery.Site).sibling
 	}
@@ -128,6 +128,9 @@ func (w *worker) handleSiblingSitePacket(sender *memberLink, encoded []byte) dro
 		return drop.MalformedPacket
 	}
 	site := w.node.sites.find(delivery.Site)
+	if site.findTunnelOwner() != nil {
+		return drop.SiteUnreachable
+	}
 	if site == nil && w.isNoticeDue(noticeSiteQuery, 1+uint32(sender.index), uint32(delivery.Site)) { // Its queries get no reply.
 		w.sendDirectSiteMessage(sender.peer, delivery.Site, wire.SiteReply{Site: delivery.Site, Fault: health.ReportedDown})
 	}

@@ -54,11 +54,11 @@ func (w *worker) newTraceProbes(stamp wire.Stamp, destination wire.SiteID) []*tr
 			probe.message.Next = remaining[0]
 			clear(remaining)
 		}
-		if probed, key := w.config.findNeighbor(id), stamp.FlowLabel; probed != nil {
+		if probed := w.config.findNeighbor(id); probed != nil {
+			probe.stamp.EgressMember = probed.selectLinkByHash(stamp.FlowLabel, stamp.Copy).index
 			if index == len(probes)-1 {
-				key = uint32(destination)
+				probe.stamp.EgressMember = probed.selectLink(uint32(destination), stamp.Copy).index
 			}
-			probe.stamp.EgressMember = probed.selectLink(key, stamp.Copy).index
 		}
 		probes[index] = probe
 	}

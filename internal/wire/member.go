@@ -90,6 +90,7 @@ const (
 	MessageLoadsPart
 	MessageSiteWatch
 	MessagePathSuspicion
+	MessageLostRouterList
 )
 
 // LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
@@ -129,10 +130,18 @@ type PathSuspicion struct {
 // Type implements Message.
 func (PathSuspicion) Type() MessageType { return MessagePathSuspicion }
 
-// RouterList precedes the IDs of sites whose WireGuard routers are attached to the sender, between members of a PoP.
+// RouterList precedes the IDs of sites whose WireGuard routers are attached to the sender. Other PoPs get it
+// only while the sender does not reach all members of its own.
 type RouterList struct{}
 
-// RouterPacket precedes an IP packet for a site of the recipient's RouterList.
+// LostRouterList precedes the IDs of sites whose tunnels to the sender are down, between members of a PoP. It
+// may be empty. Version 0.2.0 never sends it, and lacks SitePacket.
+type LostRouterList struct{}
+
+// Type implements Message.
+func (LostRouterList) Type() MessageType { return MessageLostRouterList }
+
+// RouterPacket precedes an IP packet for a site of the recipient's RouterList, to or from a member of version 0.2.0.
 type RouterPacket struct {
 	Site SiteID
 }

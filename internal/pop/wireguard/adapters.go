@@ -57,6 +57,10 @@ type endpoint struct {
 	localIndex int
 }
 
+func newEndpoint(address mesh.Address) *endpoint {
+	return &endpoint{conn.StdNetEndpoint{AddrPort: address.Remote}, address.LocalIndex}
+}
+
 // sharedBind is a tunnel's conn.Bind on the PoP's sockets. The device serializes Open and Close.
 type sharedBind struct {
 	tunnel *Tunnel
@@ -70,7 +74,14 @@ func (b *sharedBind) Open(uint16) ([]conn.ReceiveFunc, uint16, error) {
 		select {
 		case received := <-b.tunnel.datagrams:
 			sizes[0] = copy(buffers[0], received.data)
-			endpoints[0] = &endpoint{conn.StdNetEndpoint{AddrPort: received.source.Remote}, received.source.LocalIndex}
+			endpoints[0] = newEndpoint(received.source)
+			switch received.data[0] {
+			case device.MessageInitiationType:
+				b.tunnel.isInitiator.Store(false)
+			case device.MessageResponseType:
+				b.tunnel.isInitiator.Store(true)
+				b.tunnel.roundTrips.recordResponse(binary.LittleEndian.Uint32(received.data[secondIndexOffset:]))
+			}
 			return 1, nil
 		case <-closed:
 			return 0, net.ErrClosed
@@ -86,8 +97,8 @@ func (b *sharedBind) Close() error {
 	return nil
 }
 
-// Send also uses a backup port while the router's is down. WireGuard replies to the source of its
-// latest authentic datagram, so that moves the router to another provider.
+// Send uses only the probed port while there is one. A datagram from the previous port would move the
+// router back before it responds.
 func (b *sharedBind) Send(datagrams [][]byte, destination conn.Endpoint) error {
 	router, host := destination.(*endpoint), b.tunnel.server.host
 	b.tunnel.localIndex.Store(int32(router.localIndex))
@@ -96,10 +107,11 @@ func (b *sharedBind) Send(datagrams [][]byte, destination conn.Endpoint) error {
 		if isHandshake && !b.tunnel.claimIndex(binary.LittleEndian.Uint32(data[firstIndexOffset:])) {
 			continue // The handshake is repeated with another random index.
 		}
-		host.SendDatagram(data, mesh.Address{Remote: router.AddrPort, LocalIndex: router.localIndex})
-		if backupIndex, ok := host.FindBackupPort(router.localIndex); ok {
-			host.SendDatagram(data, mesh.Address{Remote: router.AddrPort, LocalIndex: backupIndex})
+		address := mesh.Address{Remote: router.AddrPort, LocalIndex: router.localIndex}
+		if probedPort := b.tunnel.probedPort.Load(); probedPort != nil && data[0] != device.MessageResponseType {
+			address.LocalIndex = *probedPort
 		}
+		host.SendDatagram(data, address)
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ type recordingSite struct{ events []string }
 
 func (s *recordingSite) HandlePacket(packet []byte) { s.events = append(s.events, string(packet)) }
 func (s *recordingSite) HandleConnectedRouter()     { s.events = append(s.events, "connected") }
+func (*recordingSite) HandleLostRouter()            {}
+func (*recordingSite) HasBackup() bool              { return false }
 func (*recordingSite) HandleIdleRouter()            {}
 
 func TestConnectionIsReportedOnceBeforeFirstPacket(t *testing.T) {

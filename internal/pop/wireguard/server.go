@@ -39,8 +39,10 @@ type Host interface {
 	AdmitRouter(publicKey session.PublicKey) *Tunnel
 	// SendDatagram does not block.
 	SendDatagram(datagram []byte, address mesh.Address)
-	// FindBackupPort returns a working port if the one at localIndex is down.
-	FindBackupPort(localIndex int) (backupIndex int, ok bool)
+	// IsPortSuspect reports whether the PoP's other links suggest that the port at localIndex has failed.
+	IsPortSuspect(localIndex int) bool
+	// ListBackupPorts returns the indexes of the ports that can replace the one at localIndex, best first.
+	ListBackupPorts(localIndex int) []int
 }
 
 // Server dispatches WireGuard datagrams to tunnels.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,21 +15,19 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/session"
 )
 
 const (
 	// KeepaliveInterval is the router's PersistentKeepalive.
 	KeepaliveInterval = 2 * time.Second
-	// maxSilence allows for a router that only receives: that suspends its persistent keepalive, and
-	// it answers every device.KeepaliveTimeout instead.
-	maxSilence = KeepaliveInterval + device.KeepaliveTimeout + time.Second
 	// idleTimeout outlasts every session key.
 	idleTimeout = device.RejectAfterTime
+	// confirmationTimeout allows for the loss of the datagram that completes a router's handshake.
+	confirmationTimeout = KeepaliveInterval + time.Second
 
-	livenessInterval  = 500 * time.Millisecond
-	portCheckInterval = 100 * time.Millisecond
-	tunnelQueueSize   = 1024
+	tunnelQueueSize = 1024
 )
 
 // Site is the PoP's state for one router. Its methods are called from any goroutine.
@@ -38,6 +36,10 @@ type Site interface {
 	HandlePacket(packet []byte)
 	// HandleConnectedRouter reports that the tunnel has begun to work. It precedes HandlePacket, and does not block.
 	HandleConnectedRouter()
+	// HandleLostRouter reports that the tunnel has stopped working. It does not block.
+	HandleLostRouter()
+	// HasBackup reports whether another site takes over when the tunnel is down.
+	HasBackup() bool
 	// HandleIdleRouter reports that the tunnel should be closed.
 	HandleIdleRouter()
 }
@@ -50,21 +52,32 @@ type Tunnel struct {
 	server *Server
 	site   Site
 	device *device.Device
+	peer   *device.Peer
 	cancel context.CancelFunc
 	// datagrams come from the router, and packets go to it.
 	datagrams chan datagram
 	packets   chan []byte
 	quality   atomic.Uint32 // health.State
 	// localIndex is the port that the router used, as of the last datagram sent to it.
-	localIndex atomic.Int32
+	localIndex    atomic.Int32
+	remoteAddress atomic.Pointer[netip.AddrPort]
+	// probedPort is nil, or the index of the port that datagrams leave from while a probe tests it.
+	probedPort               atomic.Pointer[int]
+	initiatedAt, connectedAt atomic.Pointer[time.Time]
+	// isInitiator means that the router's last handshake message was a response.
+	isInitiator atomic.Bool
+	roundTrips  roundTripMeter
 
 	indexMutex sync.Mutex
-	indexes    []uint32 // oldest first
+	indexes    []sessionIndex // oldest first
 }
 
 // OpenTunnel starts a device that accepts publicKey only. It lets every source address through,
-// because the PoP checks those against the site's tenant.
-func (s *Server) OpenTunnel(publicKey session.PublicKey, site Site) (*Tunnel, error) {
+// because the PoP checks those against the site's tenant. It initiates a handshake with storedAddress, unless that is the zero value.
+func (s *Server) OpenTunnel(publicKey session.PublicKey, site Site, storedAddress mesh.Address) (*Tunnel, error) {
+	if s.privateKey == nil {
+		return nil, errors.New("the PoP has no WireGuard key")
+	}
 	t := &Tunnel{
 		PublicKey: publicKey, server: s, site: site,
 		datagrams: make(chan datagram, tunnelQueueSize), packets: make(chan []byte, tunnelQueueSize),
@@ -74,6 +87,14 @@ func (s *Server) OpenTunnel(publicKey session.PublicKey, site Site) (*Tunnel, er
 	if err := errors.Join(t.device.IpcSet(settings), t.device.Up()); err != nil {
 		t.device.Close()
 		return nil, err
+	}
+	if t.peer = t.device.LookupPeer(device.NoisePublicKey(publicKey)); t.peer == nil {
+		t.device.Close()
+		return nil, errors.New("the router's public key is the PoP's own")
+	}
+	if t.remoteAddress.Store(&storedAddress.Remote); storedAddress.Remote.IsValid() {
+		t.localIndex.Store(int32(storedAddress.LocalIndex))
+		t.peer.SetEndpointFromPacket(newEndpoint(storedAddress))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	t.cancel = cancel
@@ -89,73 +110,64 @@ func (t *Tunnel) SendPacket(packet []byte) drop.Reason {
 	return enqueueValue(t.packets, bytes.Clone(packet), drop.SendFailed)
 }
 
-// GetState grades the tunnel by the age of the router's last authentic datagram.
+// GetState returns health.Healthy or health.Down.
 func (t *Tunnel) GetState() health.State { return health.State(t.quality.Load()) }
 
 // markHealthy reports first, so that a concurrent caller cannot pass on a packet before the report.
 func (t *Tunnel) markHealthy() {
 	if t.GetState() == health.Down {
+		t.connectedAt.Store(new(time.Now()))
 		t.site.HandleConnectedRouter()
 	}
 	t.quality.Store(uint32(health.Healthy))
 }
 
+// GetUptime returns the time since the tunnel last began to work, or 0 if it never has.
+func (t *Tunnel) GetUptime() time.Duration {
+	if connectedAt := t.connectedAt.Load(); connectedAt != nil {
+		return time.Since(*connectedAt)
+	}
+	return 0
+}
+
 // GetLocalIndex returns the index of the port that the router uses.
 func (t *Tunnel) GetLocalIndex() int { return int(t.localIndex.Load()) }
 
-// receivedBytesPattern matches only after a complete handshake, which a replay cannot cause.
-var receivedBytesPattern = regexp.MustCompile(`(?s)last_handshake_time_sec=[1-9].*rx_bytes=(\d+)`)
+// GetRemoteAddress returns the router's last confirmed address, or the zero value.
+func (t *Tunnel) GetRemoteAddress() netip.AddrPort { return *t.remoteAddress.Load() }
 
-func (t *Tunnel) monitorRouter(ctx context.Context) {
-	defer t.releaseIndexes(0)
-	defer t.device.Close()
-	lastReceiveTime, receivedBytes := time.Now(), ""
-	for livenessTicks, portTicks := time.Tick(livenessInterval), time.Tick(portCheckInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-portTicks:
-			if _, hasFailed := t.server.host.FindBackupPort(t.GetLocalIndex()); hasFailed {
-				t.device.SendKeepalivesToPeersWithCurrentKeypair()
-			}
-		case <-livenessTicks:
-			// The device reveals keepalives only through its byte count.
-			state, _ := t.device.IpcGet() // It writes to memory, which cannot fail.
-			match := receivedBytesPattern.FindStringSubmatch(state)
-			switch silence := time.Since(lastReceiveTime); {
-			case match != nil && match[1] != receivedBytes:
-				lastReceiveTime, receivedBytes = time.Now(), match[1]
-				t.markHealthy()
-			case silence > idleTimeout:
-				t.site.HandleIdleRouter()
-			case silence > 3*maxSilence:
-				t.quality.Store(uint32(health.Down))
-			case silence > maxSilence:
-				t.quality.CompareAndSwap(uint32(health.Healthy), uint32(health.Lossy))
-			}
-		}
-	}
+// RecordInitiation starts the time in which IsConnecting is true.
+func (t *Tunnel) RecordInitiation() { t.initiatedAt.Store(new(time.Now())) }
+
+// IsConnecting reports whether the router may be about to complete a handshake.
+func (t *Tunnel) IsConnecting() bool {
+	initiatedAt := t.initiatedAt.Load()
+	return initiatedAt != nil && time.Since(*initiatedAt) < confirmationTimeout
+}
+
+type sessionIndex struct {
+	value     uint32
+	createdAt time.Time
 }
 
 // claimIndex returns false if another tunnel has index.
 func (t *Tunnel) claimIndex(index uint32) bool {
-	// A session must stay reachable while the device retries its rekeying with a new index each time.
-	const retainedCount = 2 * int(device.RejectAfterTime/device.RekeyTimeout)
 	if _, isTaken := t.server.tunnelsByIndex.LoadOrStore(index, t); isTaken {
 		return false
 	}
-	t.releaseIndexes(retainedCount)
+	// A session must stay reachable for its lifetime, however many later handshakes fail.
+	t.releaseIndexes(device.RejectAfterTime + device.RekeyTimeout)
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
-	t.indexes = append(t.indexes, index)
+	t.indexes = append(t.indexes, sessionIndex{index, time.Now()})
 	return true
 }
 
-func (t *Tunnel) releaseIndexes(retainedCount int) {
+func (t *Tunnel) releaseIndexes(minAge time.Duration) {
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
-	for ; len(t.indexes) > retainedCount; t.indexes = t.indexes[1:] {
-		t.server.tunnelsByIndex.Delete(t.indexes[0])
+	for ; len(t.indexes) > 0 && time.Since(t.indexes[0].createdAt) >= minAge; t.indexes = t.indexes[1:] {
+		t.server.tunnelsByIndex.Delete(t.indexes[0].value)
 	}
 }
 

@@ -37,7 +37,7 @@ func newTestHost(t testing.TB, seed byte) *testHost {
 }
 
 func (h *testHost) openTunnel(t testing.TB, other *testHost) {
-	tunnel, err := h.OpenTunnel(session.PublicKey(other.privateKey.PublicKey().Bytes()), h)
+	tunnel, err := h.OpenTunnel(session.PublicKey(other.privateKey.PublicKey().Bytes()), h, mesh.Address{})
 	require.NoError(t, err)
 	h.other, h.tunnel = other, tunnel
 	t.Cleanup(tunnel.Close)
@@ -53,10 +53,13 @@ func (h *testHost) AdmitRouter(publicKey session.PublicKey) *Tunnel {
 func (h *testHost) SendDatagram(data []byte, address mesh.Address) {
 	h.other.HandleDatagram(data, address)
 }
-func (h *testHost) HandlePacket(packet []byte)   { h.received <- packet }
-func (*testHost) FindBackupPort(int) (int, bool) { return 0, false }
-func (*testHost) HandleConnectedRouter()         {}
-func (*testHost) HandleIdleRouter()              {}
+func (h *testHost) HandlePacket(packet []byte) { h.received <- packet }
+func (*testHost) IsPortSuspect(int) bool       { return false }
+func (*testHost) ListBackupPorts(int) []int    { return nil }
+func (*testHost) HasBackup() bool              { return false }
+func (*testHost) HandleLostRouter()            {}
+func (*testHost) HandleConnectedRouter()       {}
+func (*testHost) HandleIdleRouter()            {}
 
 func TestTunnelInitiatesAndResponds(t *testing.T) {
 	initiator, responder := newTestHost(t, 1), newTestHost(t, 2)
