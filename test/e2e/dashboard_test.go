@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
@@ -109,6 +111,60 @@ func TestDashboardNeedsTokenAndShowsTextAsText(t *testing.T) {
 	b.waitForText("#summary", `PoPs up`)
 	s.requireSuccess("token", "delete", "viewer")
 	b.waitForText("#sign-in-error", `token`)
+}
+
+func TestDashboardShowsAnUnknownLoadAndFiltersByTime(t *testing.T) {
+	s, b := openLabDashboard(t, "testdata/dashboard.yaml")
+	b.waitForText("#summary", `PoPs up 6 / 6 `)
+	s.requireSuccess("lab", "fault", "{action: partition, pops: all}")
+	b.waitForText("#summary", `Traffic on all hops unknown no PoP reports Busiest port unknown no PoP reports Fullest path unknown`)
+	b.waitForText("#routes", `^Offered: unknown`)
+	b.waitForText("#port-utilization", `^Busiest ports The load of 6 of 6 PoPs is unknown\.$`)
+	b.waitForText("#path-utilization", `of provider . The load of 6 of 6 PoPs is unknown\.$`)
+
+	b.waitForText("#incidents", `does not report`)
+	var listed struct {
+		Incidents []struct {
+			StartTime time.Time `json:"start_time"`
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(s.requireSuccess("incidents", "-o", "json")), &listed))
+	start := listed.Incidents[0].StartTime
+	for _, step := range [][2]string{
+		{"until=1h", `^No incident matches`},
+		{"since=10m", `does not report`},
+		{"since=yesterday", `^since: expected an age`},
+		{"until=" + start.In(time.FixedZone("", 3600)).Format("2006-01-02T15:04Z07:00"), `does not report`},
+		{"until=2020-01-01", `^No incident matches`},
+	} {
+		evaluateScript[string](b, fmt.Sprintf("location.hash = %q", step[0]))
+		b.waitForText("#incidents", step[1])
+	}
+	evaluateScript[bool](b, fmt.Sprintf(`["since", "until"].every((key) => {
+		const input = document.querySelector("#incident-" + key), minute = new Date(%q);
+		input.valueAsNumber = minute.getTime() - minute.getTimezoneOffset() * 60000;
+		return input.dispatchEvent(new Event("input"));
+	})`, start.Truncate(time.Minute).Format(time.RFC3339)))
+	b.waitForText("#incidents", `does not report`)
+}
+
+func TestDashboardClearsFiltersWithTheSession(t *testing.T) {
+	s, b := openLabDashboard(t, "testdata/transit.yaml")
+	const filters = `location.hash + document.querySelector("#incident-tenant").value + document.querySelector("#site-filter").value`
+	b.waitForText("#site-count", `Showing`)
+	b.runActions(chromedp.SendKeys("#incident-tenant", "secret"), chromedp.SendKeys("#site-filter", "secret"), chromedp.Click("#sign-out"))
+	b.waitForText("#sign-in", `Sign in`)
+	assert.Empty(t, evaluateScript[string](b, filters))
+
+	evaluateScript[string](b, `location.hash = "filter=shared"`)
+	b.runActions(chromedp.SendKeys("#token", "wrong\r"))
+	b.waitForText("#sign-in-error", `token`)
+	token := strings.Fields(s.requireSuccess("token", "create", "viewer", "--role", "read-only"))[0]
+	b.runActions(chromedp.SendKeys("#token", token+"\r"))
+	b.waitForText("#site-count", `Showing 0 of 0`)
+	s.requireSuccess("token", "delete", "viewer")
+	b.waitForText("#sign-in-error", `token`)
+	assert.Empty(t, evaluateScript[string](b, filters))
 }
 
 func TestHTMLReportShowsPlots(t *testing.T) {

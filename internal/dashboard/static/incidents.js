@@ -3,6 +3,7 @@
 import { ApiError, callMethod } from "./api.js";
 import { createButton, createElement, createTable, handleButtons, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
+import { parseTime } from "./period.js";
 import { bindInput, getSelected, updateSelection } from "./selection.js";
 
 const MAX_INCIDENT_COUNT = 30;
@@ -10,13 +11,22 @@ const MAX_INCIDENT_COUNT = 30;
 for (const key of /** @type {const} */ (["sites", "tenant", "pop", "since", "until"])) bindInput(`#incident-${key}`, key);
 handleButtons("#incidents", (site) => updateSelection({ site }));
 
+/** @param {"since" | "until"} key */
+const readTime = (key) => (getSelected(key) ? new Date(parseTime(getSelected(key), key === "until")).toJSON() : undefined);
+
 export async function refreshIncidents() {
+  const [since, until] = [readTime("since"), readTime("until")];
+  if (since === null || until === null) {
+    const text = `${since === null ? "since" : "until"}: expected an age such as 10m or 7d, or a time such as 2027-01-08T14:05Z`;
+    updateChildren("#incidents", [createElement("p", "degraded", text)]);
+    return;
+  }
   const request = {
     sites: getSelected("sites").match(/[^\s,]+/g) ?? undefined,
     tenant: getSelected("tenant").trim(),
     pop: getSelected("pop").trim(),
-    since: getSelected("since") || undefined,
-    until: getSelected("until") || undefined,
+    since,
+    until,
     limit: MAX_INCIDENT_COUNT,
   };
   try {

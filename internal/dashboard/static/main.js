@@ -11,7 +11,7 @@ import { renderMembers } from "./members.js";
 import { setReplicas, startPolling } from "./poll.js";
 import { refreshRoutes } from "./routes.js";
 import { renderTabs, updateSelection, watchKeys } from "./selection.js";
-import { openSession } from "./session.js";
+import { confirmSession, openSession } from "./session.js";
 import { refreshSites } from "./sites.js";
 import { renderHealth, renderReplicas, renderRollout, renderSummary } from "./status.js";
 import { renderPathUtilization, renderPortUtilization } from "./utilization.js";
@@ -28,17 +28,14 @@ async function refreshStatus() {
   renderRollout(status);
   renderPortUtilization(pops);
   setMapPops(pops);
-  await refreshRoutes(
-    pops.map((pop) => pop.name),
-    [...config.class.keys()].sort(),
-  );
+  await refreshRoutes(pops, [...config.class.keys()].sort());
 }
 
 async function refreshPaths() {
   const provider = renderTabs("#providers", "provider", [...config.provider.keys()].sort());
   const paths = provider ? await callMethod("NetworkService/ListPaths", { provider }) : {};
   setMatrix(paths, pops);
-  renderPathUtilization(paths);
+  renderPathUtilization(paths, pops);
 }
 
 async function refreshReplicas() {
@@ -62,7 +59,10 @@ if (openSession()) {
   const wakers = [
     watchKeys(["ingress", "egress", "class"], startPolling(1000, restrictToOperator(refreshStatus))),
     watchKeys(["provider", "measure"], startPolling(2000, restrictToOperator(refreshPaths))),
-    watchKeys(["site", "filter"], startPolling(2000, refreshSites)),
+    watchKeys(
+      ["site", "filter"],
+      startPolling(2000, () => refreshSites().then(confirmSession)),
+    ),
     watchKeys(["sites", "tenant", "pop", "since", "until"], startPolling(2000, refreshIncidents)),
   ];
   const wakePanels = () => {

@@ -26,7 +26,8 @@ export function renderMembers(pops) {
 
 /** @param {string} popName @param {MemberStatus} member */
 function createMember(popName, { index = 0, state = "UNKNOWN", drain, is_designated, customer_packets_per_second = "0" }) {
-  const load = ` ${formatCount(Number(customer_packets_per_second))} packets/s${is_designated ? ", designated" : ""}`;
+  const rate = state === "UNKNOWN" ? "" : ` ${formatCount(Number(customer_packets_per_second))} packets/s`;
+  const load = `${rate}${is_designated ? ", designated" : ""}`;
   const text = `${popName}/${index} ${formatState(state)}${describeDrain(drain)}`;
   return createElement("span", `dot ${drain ? "drained" : state.toLowerCase()}`, text, createElement("span", "muted", load));
 }

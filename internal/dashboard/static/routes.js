@@ -5,6 +5,7 @@ import { createElement, getElement, handleButtons, updateChildren } from "./dom.
 import { formatCount, formatDelay, formatPercent, formatRate } from "./format.js";
 import { setMapRoutes } from "./map.js";
 import { renderTabs, resolveSelected, updateSelection } from "./selection.js";
+import { isReporting } from "./utilization.js";
 
 /** @typedef {RouteDetail & {role: keyof typeof ROLE_LABELS, plannedMbps?: number}} Route */
 
@@ -18,8 +19,9 @@ for (const select of [ingressSelect, egressSelect]) {
 handleButtons("#reverse", () => updateSelection({ ingress: egressSelect.value, egress: ingressSelect.value }));
 handleButtons("#classes", (name) => updateSelection({ class: name }));
 
-/** @param {string[]} popNames @param {string[]} classNames */
-export async function refreshRoutes(popNames, classNames) {
+/** @param {PopStatus[]} pops @param {string[]} classNames */
+export async function refreshRoutes(pops, classNames) {
+  const popNames = pops.map((pop) => pop.name);
   const ingress = resolveSelected("ingress", popNames);
   const egressNames = popNames.filter((name) => name !== ingress);
   const request = { ingress, egress: resolveSelected("egress", egressNames), class: renderTabs("#classes", "class", classNames) };
@@ -33,12 +35,11 @@ export async function refreshRoutes(popNames, classNames) {
   const { epoch, selected, direct = [], reasons = [] } = await callMethod("NetworkService/ExplainRoute", request);
   const routes = listRoutes(selected);
   setMapRoutes(routes);
+  const demand = pops.some((pop) => pop.name === ingress && isReporting(pop))
+    ? `${formatRate(selected.offered_mbps)} · flows: ${formatCount(selected.flow_count)}`
+    : "unknown";
   updateChildren("#routes", [
-    createElement(
-      "p",
-      "muted",
-      `Offered: ${formatRate(selected.offered_mbps)} · flows: ${formatCount(selected.flow_count)} · epoch ${epoch}`,
-    ),
+    createElement("p", "muted", `Offered: ${demand} · epoch ${epoch}`),
     ...routes.map(createRouteCard),
     createElement("h3", "", "Direct paths"),
     createElement(

@@ -1,6 +1,7 @@
 // The user's choices. They are stored in the URL fragment, so a link reproduces the view.
 
 import { createButton, getElement, updateChildren } from "./dom.js";
+import { parseTime } from "./period.js";
 
 /** @typedef {"ingress" | "egress" | "class" | "provider" | "measure" | "token" | "site" | "filter" | IncidentKey} Key */
 /** @typedef {"sites" | "tenant" | "pop" | "since" | "until"} IncidentKey */
@@ -38,10 +39,10 @@ export function watchKeys(keys, onChange) {
 export function bindInput(selector, key) {
   const input = /** @type {HTMLInputElement} */ (getElement(selector));
   const isTime = input.type === "datetime-local";
-  const readValue = () => (isTime ? (new Date(input.value).toJSON() ?? "") : input.value);
+  const readValue = () => (isTime ? (new Date(input.value).toJSON()?.replace(":00.000Z", "Z") ?? "") : input.value);
   const showSelection = () => {
     if (readValue() === getSelected(key)) return;
-    const date = new Date(getSelected(key));
+    const date = new Date(Math.floor(parseTime(getSelected(key)) / 60_000) * 60_000);
     if (isTime) input.valueAsNumber = date.getTime() - date.getTimezoneOffset() * 60_000;
     else input.value = getSelected(key);
   };

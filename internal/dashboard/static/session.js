@@ -22,9 +22,17 @@ export function openSession() {
 
 /** Reloads the page, which discards all data. @param {string} error shown in the sign-in form */
 export function closeSession(error) {
+  // The selection names sites and tenants that the next user may not know. A mistyped token keeps a shared link's view.
+  if (sessionStorage.getItem("isAccepted") || !error) history.replaceState(null, "", location.pathname);
+  sessionStorage.removeItem("isAccepted");
   sessionStorage.removeItem("token");
   sessionStorage.setItem("error", error);
   location.reload();
+}
+
+/** Notes that the controller has accepted the token. */
+export function confirmSession() {
+  if (sessionStorage.getItem("token") !== null) sessionStorage.setItem("isAccepted", "true");
 }
 
 function moveTokenFromURL() {

@@ -3,10 +3,7 @@
 import { createElement, updateChildren } from "./dom.js";
 import { formatCount, formatPercent, formatRate, formatRatio, formatState } from "./format.js";
 import { describeDrain, listWarnings } from "./members.js";
-import { computeFraction, createMeter, listPortLoads, UTILIZATION_LIMIT } from "./utilization.js";
-
-/** The other PoPs' figures are from their last report. @param {PopStatus} pop */
-const isReporting = (pop) => pop.state === "UP" || pop.state === "ISOLATED";
+import { computeFraction, countSilentPops, createMeter, isReporting, listPortLoads, UTILIZATION_LIMIT } from "./utilization.js";
 
 /** @param {string} label @param {string} value @param {string} detail */
 function createTile(label, value, detail, className = "") {
@@ -25,11 +22,6 @@ export function renderHealth({ health: { state, causes = [] } = {}, pops = [] })
     ...causes.map((cause) => createElement("p", "", cause)),
     ...pops.flatMap(listWarnings).map((warning) => createElement("p", "degraded", warning)),
   ]);
-}
-
-/** @param {string} label @param {number} fraction @param {string} detail */
-function createLoadTile(label, fraction, detail) {
-  return createTile(label, formatPercent(fraction), detail, fraction > UTILIZATION_LIMIT ? "overloaded" : "");
 }
 
 /** @param {number} sessionCount @param {NetworkStatus["site_counts"]} counts */
@@ -59,19 +51,25 @@ export function renderSummary({ unknown_path_count, fullest_path: path, ...statu
   const pathDetail = `${formatCount(degraded_path_count)} degraded, ${formatCount(path_count - up_path_count - degraded_path_count)} down`;
   const packetRate = formatCount(sumReports((pop) => pop.customer_packets_per_second));
   const sessionCount = sumReports((pop) => pop.connected_site_count);
+  const silentCount = countSilentPops(pops);
+  const isUnknown = unknown_path_count || (silentCount > 0 && !pops.some(isReporting));
+  const createReportedTile = (label = "", value = "", detail = "", className = "") =>
+    isUnknown ? createTile(label, "unknown", "no PoP reports", "unknown") : createTile(label, value, detail, className);
   const createCountTile = (label = "", count = 0, total = 0, detail = "") =>
-    unknown_path_count
-      ? createTile(label, "unknown", "no PoP reports", "unknown")
-      : createTile(label, formatRatio(count, total), detail, count === total ? "up" : "degraded");
+    createReportedTile(label, formatRatio(count, total), detail, count === total ? "up" : "degraded");
+  // The PoPs that do not report can only add to a load.
+  const bound = silentCount ? "≥ " : "";
+  const createLoadTile = (label = "", fraction = 0, detail = "") =>
+    createReportedTile(label, bound + formatPercent(fraction), detail, fraction > UTILIZATION_LIMIT ? "overloaded" : "");
   updateChildren("#summary", [
     createCountTile("PoPs up", upCount, pops.length, popDetail),
     createCountTile("Paths up", up_path_count, path_count, pathDetail),
-    createTile("Traffic on all hops", formatRate(rateMbps), `${packetRate} packets/s`),
+    createReportedTile("Traffic on all hops", bound + formatRate(rateMbps), `${bound}${packetRate} packets/s`),
     createLoadTile("Busiest port", busiest.fraction, busiest.label),
     createLoadTile(
       "Fullest path",
       computeFraction(path?.utilization),
-      path ? `${path.from} → ${path.to} · ${path.provider}` : "no traffic",
+      path ? `${path.from} → ${path.to} · ${path.provider}` : silentCount ? "no reported traffic" : "no traffic",
     ),
     createTile("Epoch", status.epoch, `${formatRatio(status.current_epoch_pop_count, pops.length)} PoPs current`),
     createSiteTile(sessionCount, status.site_counts),

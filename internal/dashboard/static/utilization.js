@@ -19,40 +19,47 @@ const createLoad = (label, utilization) => ({ label, fraction: computeFraction(u
 /** @param {Load[]} loads */
 const sortLoads = (loads) => loads.sort((left, right) => right.fraction - left.fraction);
 
-/** Returns both directions of each port, busiest first. @param {PopStatus[]} pops */
+/** The other PoPs' figures are from their last report. @param {PopStatus} pop */
+export const isReporting = (pop) => pop.state === "UP" || pop.state === "ISOLATED";
+
+/** Returns how many PoPs may carry traffic that they do not report. @param {PopStatus[]} pops */
+export const countSilentPops = (pops) => pops.filter((pop) => pop.state === "HEADLESS" || pop.state === "UNKNOWN").length;
+
+/** Returns both directions of each port of the PoPs that report, busiest first. @param {PopStatus[]} pops */
 export function listPortLoads(pops) {
-  const loads = pops.flatMap(({ name, ports = [] }) =>
-    ports.flatMap((port) => [
-      createLoad(`${name} · ${port.provider} out`, port.outbound),
-      createLoad(`${name} · ${port.provider} in`, port.inbound),
-    ]),
-  );
+  const loads = pops
+    .filter(isReporting)
+    .flatMap(({ name, ports = [] }) =>
+      ports.flatMap((port) => [
+        createLoad(`${name} · ${port.provider} out`, port.outbound),
+        createLoad(`${name} · ${port.provider} in`, port.inbound),
+      ]),
+    );
   return sortLoads(loads);
 }
 
 /** @param {PopStatus[]} pops */
 export function renderPortUtilization(pops) {
-  renderLoads("#port-utilization", "Busiest ports", listPortLoads(pops));
+  renderLoads("#port-utilization", "Busiest ports", listPortLoads(pops), pops);
 }
 
-/** @param {Paths} paths */
-export function renderPathUtilization({ pops = [], matrices: [matrix] = [] }) {
+/** @param {Paths} paths @param {PopStatus[]} statuses */
+export function renderPathUtilization({ pops = [], matrices: [matrix] = [] }, statuses) {
   const loads = Object.entries(matrix?.utilizations ?? {}).map(([index, utilization]) =>
     createLoad(`${pops[Math.floor(Number(index) / pops.length)]} → ${pops[Number(index) % pops.length]}`, utilization),
   );
-  renderLoads("#path-utilization", `Busiest paths of provider ${matrix?.provider ?? ""}`, sortLoads(loads));
+  renderLoads("#path-utilization", `Busiest paths of provider ${matrix?.provider ?? ""}`, sortLoads(loads), statuses);
 }
 
-/** @param {string} selector @param {string} title @param {Load[]} loads */
-function renderLoads(selector, title, loads) {
+/** @param {string} selector @param {string} title @param {Load[]} loads @param {PopStatus[]} pops */
+function renderLoads(selector, title, loads, pops) {
   const rows = loads.slice(0, ROW_COUNT).map(({ label, fraction, rateMbps }) => {
     const className = fraction > UTILIZATION_LIMIT ? "overloaded" : "primary";
     return createMeter(label, fraction, formatRate(rateMbps), className, UTILIZATION_LIMIT);
   });
-  updateChildren(selector, [
-    createElement("h3", "", title),
-    ...(rows.length ? rows : [createElement("p", "muted", "No traffic.")]),
-  ]);
+  const silentCount = countSilentPops(pops);
+  const note = silentCount ? `The load of ${silentCount} of ${pops.length} PoPs is unknown.` : rows.length ? "" : "No traffic.";
+  updateChildren(selector, [createElement("h3", "", title), ...rows, ...(note ? [createElement("p", "muted", note)] : [])]);
 }
 
 /** @param {string} label @param {number} fraction @param {string} detail @param {string} className @param {number} [limit] */
