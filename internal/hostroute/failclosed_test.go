@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,4 +186,30 @@ func TestNarrowRouteOfUplinkWhileEdgeIsStopped(t *testing.T) {
 	})
 	h.requireStablePass()
 	h.assertLookups(map[string]string{"10.2.8.1" + fromLAN: unreachable})
+}
+
+// Each rule costs the kernel a walk of all others, and a slow pass leaves new prefixes unguarded.
+func TestManyIPv6PrefixesNeedFewRules(t *testing.T) {
+	for _, stride := range []int{1, 2} {
+		var prefixes strings.Builder
+		for index := range 3000 {
+			fmt.Fprintf(&prefixes, "fd01:0:%x::/48 ", stride*index)
+		}
+		h := newTestHost(t, newConfig(prefixes.String()), startNetwork)
+		h.requireStablePass()
+		assert.Less(t, len(h.latest.Load().rules), 1200)
+		last := fmt.Sprintf("fd01:0:%x::1", stride*2999) + fromLAN6
+		h.assertLookups(map[string]string{last: unreachable, fmt.Sprintf("fd01:0:%x::1", stride*2999+1) + fromLAN6: "wan"})
+
+		h.requireScript("ip link set lo down; ip link set lo up")
+		h.assertLookups(map[string]string{"fd01::1" + fromLAN6: unreachable})
+		if stride == 1 {
+			h.assertLookups(map[string]string{last: unreachable})
+			continue
+		}
+		output := h.requireScript("ip route get " + last + " || true")
+		knownbug.ExpectFailure(t, "journal/bug-edge-ipv6-rule-count.md", knownbug.Deterministic, func(t require.TestingT) {
+			assert.NotContains(t, output, "dev wan")
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package hostroute
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 
 // maxLANRuleCount bounds the rules of one step that a packet for the LAN passes.
 const maxLANRuleCount = 256
+
+// maxIPv6RefusalCount bounds the time of a pass, because the kernel walks all rules to add one.
+const maxIPv6RefusalCount = 1024
 
 func (p *planner) addJumpRule(step, target int, source, destination netip.Prefix) {
 	family := unix.AF_INET6
@@ -171,9 +175,26 @@ func (p *planner) planIPv6Refusals() {
 			p.addHubRefusal(prefix)
 		}
 	}
-	for _, prefix := range listOutermost(&prefixes) {
+	ranges := mergeSiblings(listOutermost(&prefixes))
+	slices.SortStableFunc(ranges, func(a, b netip.Prefix) int { return cmp.Compare(a.Bits(), b.Bits()) })
+	for _, prefix := range ranges[:min(len(ranges), maxIPv6RefusalCount)] {
 		p.rules[rule{family: unix.AF_INET6, step: stepGuard, destination: prefix, table: noTable}] = true
 	}
+}
+
+// mergeSiblings replaces both halves of a prefix with that prefix. sorted has no overlaps.
+func mergeSiblings(sorted []netip.Prefix) (merged []netip.Prefix) {
+	for _, prefix := range sorted {
+		for len(merged) > 0 {
+			parent, last := netip.PrefixFrom(prefix.Addr(), prefix.Bits()-1).Masked(), merged[len(merged)-1]
+			if last.Bits() != prefix.Bits() || !parent.Contains(last.Addr()) {
+				break
+			}
+			prefix, merged = parent, merged[:len(merged)-1]
+		}
+		merged = append(merged, prefix)
+	}
+	return merged
 }
 
 // addHubRefusal leaves out the default routes of this site.
