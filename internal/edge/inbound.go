@@ -52,6 +52,9 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 	case wire.RecordStatus:
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
+			if sender.supportsPins.Store(status.SupportsPins); status.SupportsPins {
+				r.node.treatments.duplicatedCodePoints.Store(uint64(status.DuplicatedCodePoints))
+			}
 			if !sender.isSplit.Swap(status.IsSplit) && status.IsSplit {
 				r.node.treatments.invalidateHints()
 			}
@@ -70,6 +73,10 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 			if active := r.node.active.Load(); hint.Treatment&wire.StandbyTreatments == 0 || active != nil && active.id == sender.id {
 				r.node.treatments.applyHint(hint)
 			}
+			return drop.None
+		}
+		if hint, _, ok := wire.ParseMessage[wire.DestinationHint](value); ok {
+			r.node.treatments.applyDestinationHint(r.Now(), hint)
 			return drop.None
 		}
 		if _, keys, ok := wire.ParseMessage[wire.RevokedKeys](value); ok {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
@@ -13,9 +12,6 @@ import (
 	"vasterline.dev/vasterline/internal/tun"
 	"vasterline.dev/vasterline/internal/wire"
 )
-
-// maxHintedFlows bounds the treatment table to about 1 MiB.
-const maxHintedFlows = 1 << 16
 
 // sender moves packets from one TUN queue to the active PoP.
 type sender struct {
@@ -76,8 +72,8 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		return drop.TooBig
 	}
 	s.correctICMPSource(packet)
-	hint := s.node.treatments.byFlow[wire.HintedFlow{FlowLabel: s.flow.Label(s.node.site), DSCP: s.flow.DSCP}]
-	s.sendCopies(active, hint, wire.Packet{Data: packet})
+	hint, pin := s.node.treatments.findHint(s.Now(), s.node.site, &s.flow)
+	s.sendCopies(active, hint, pin, wire.Packet{Data: packet})
 	return drop.None
 }
 
@@ -86,40 +82,5 @@ func (n *Node) sendTooBig(cause []byte) {
 	if reply, ok := ippacket.AppendICMPError(nil, cause, ippacket.TooBig(wire.MaxPacketSize)); ok {
 		n.pendingError.Store(&reply)
 		n.conn.Wake()
-	}
-}
-
-// treatmentTable caches the PoP's hints for flows that are expedited or duplicated. A wrong or
-// missing entry costs one round trip to the PoP, which then sends the hint again.
-type treatmentTable struct {
-	mutex  sync.RWMutex
-	byFlow map[wire.HintedFlow]cachedHint
-}
-
-type cachedHint struct {
-	treatment wire.Treatment
-	// isCurrent means that the hint came after the last split and the last change of the active PoP.
-	isCurrent bool
-}
-
-func (t *treatmentTable) applyHint(hint wire.FlowHint) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.byFlow == nil || len(t.byFlow) >= maxHintedFlows {
-		t.byFlow = map[wire.HintedFlow]cachedHint{}
-	}
-	t.byFlow[hint.HintedFlow] = cachedHint{hint.Treatment, true}
-}
-
-func (t *treatmentTable) invalidateHints() { t.resetHints(0) }
-
-// clearDiversions follows a change of the active PoP. The previous one's hints would divert flows back to it.
-func (t *treatmentTable) clearDiversions() { t.resetHints(wire.StandbyTreatments) }
-
-func (t *treatmentTable) resetHints(removed wire.Treatment) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for flow, hint := range t.byFlow {
-		t.byFlow[flow] = cachedHint{treatment: hint.treatment &^ removed}
 	}
 }

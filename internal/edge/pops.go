@@ -37,6 +37,8 @@ type popLink struct {
 	drainedAt time.Duration
 	// isSplit is the last wire.AccessStatus.IsSplit.
 	isSplit atomic.Bool
+	// supportsPins is the last wire.AccessStatus.SupportsPins.
+	supportsPins atomic.Bool
 	// statusAt is when the PoP last answered.
 	statusAt time.Duration
 	// retireAt is link.Never while the PoP is in the assignment.

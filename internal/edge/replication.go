@@ -7,7 +7,7 @@ import (
 
 // sendCopies sends packet to the active PoP. While that is unresponsive or asks for it, an expedited
 // packet is hedged with a second copy to the standby PoP, and any other packet goes there instead.
-func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet) {
+func (s *sender) sendCopies(active *popLink, hint cachedHint, pin wire.Pin, packet wire.Packet) {
 	// In a split, either PoP may be the only one that reaches the destination.
 	treatment, needsBothPoPs := hint.treatment, !hint.isCurrent && hint.treatment&wire.StandbyTreatments == 0 && active.isSplit.Load()
 	var standby *popLink
@@ -19,29 +19,42 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 	case active.getPeer().Selection().State() == health.Down:
 		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
 		if other := s.node.standby.Load(); other != nil && other != active {
-			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
+			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, pin, &packet)
 		}
+	case standby != nil && treatment&wire.TreatmentExclusive == wire.TreatmentExclusive && active.supportsPins.Load() && !standby.peers.IsUnresponsive():
+		s.sendCopy(standby, treatment&^wire.StandbyTreatments|wire.TreatmentFallback, packet)
+		treatment |= wire.TreatmentSecondCopy
 	case standby != nil && treatment&wire.TreatmentDiverted != 0:
-		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, &packet)
+		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, pin, &packet)
 		treatment |= wire.TreatmentSecondCopy
 	case standby != nil && needsBothPoPs:
 		treatment |= wire.TreatmentHedged // The active PoP answers that with a hint.
-		s.sendDivergentCopy(standby, treatment|wire.TreatmentSecondCopy, &packet)
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentSecondCopy, pin, &packet)
 	case standby != nil && treatment&wire.TreatmentExpedited != 0:
-		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, &packet)
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, pin, &packet)
 		s.CountHedgedPacket()
 	case standby != nil && standby.isReady.Load():
 		active = standby
 	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0:
-		s.sendDivergentCopy(secondMember, treatment|wire.TreatmentSecondCopy, &packet)
+		s.sendDivergentCopy(secondMember, treatment|wire.TreatmentSecondCopy, pin, &packet)
 	}
-	s.SendOnUplinks(&active.peers, treatment, packet)
+	s.sendCopy(active, treatment, packet)
 }
 
-func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) {
+func (s *sender) sendCopy(recipient *popLink, treatment wire.Treatment, packet wire.Packet) {
+	if recipient.supportsPins.Load() {
+		treatment |= wire.TreatmentSupportsPins
+	} else {
+		treatment &^= wire.TreatmentPinned
+	}
+	s.SendOnUplinks(&recipient.peers, treatment, packet)
+}
+
+func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, pin wire.Pin, packet *wire.Packet) {
 	s.TagPacket(packet)
+	packet.Tag = packet.Tag.AddPin(pin)
 	packet.Tag.IsDivergent = true
-	s.SendOnUplinks(&recipient.peers, treatment, *packet)
+	s.sendCopy(recipient, treatment, *packet)
 }
 
 // findWorkingStandby returns nil if there is none other than active.

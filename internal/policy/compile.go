@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 var errUnknownName = errors.New("no such object")
@@ -53,7 +54,7 @@ func newResolver[T comparable](values *shardedMap[string, T]) func(string) (T, e
 }
 
 func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *ruleList {
-	list := &ruleList{object: policy}
+	list := &ruleList{object: policy, codePoints: map[wire.ClassID]wire.CodePointSet{}}
 	for objects := range slices.Chunk(policy.GetRules(), rulesPerBlock) {
 		var selectors selectorColumns
 		block := ruleBlock{rules: make([]Rule, len(objects))}
@@ -64,6 +65,7 @@ func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *
 				block.denyRules = block.denyRules.add(index)
 			} else {
 				block.rules[index].class = parseValue(parser, "class", object.GetClass(), newResolver(&t.classIDs))
+				list.addCodePoints(block.rules[index].class, selectors.codePoints[index])
 			}
 		}
 		selectors.buildIndexes(&block)

@@ -28,6 +28,8 @@ type Rule struct {
 type ruleList struct {
 	object *vasterlinev1.Policy
 	blocks []ruleBlock
+	// codePoints has the DSCPs that the rules of each class name.
+	codePoints map[wire.ClassID]wire.CodePointSet
 }
 
 // ruleBlock matches up to rulesPerBlock consecutive rules at once. The index of each field gives

@@ -27,6 +27,8 @@ type snapshot struct {
 	isDrained     bool
 	providerNames [wire.MaxProviders]string
 	moves         map[wire.SiteID]siteMove
+	// reassignments is nil, or shared with all later snapshots.
+	reassignments *reassignments
 }
 
 // siteMove makes the assignment of a site to a new PoP make-before-break: traffic stays on the
@@ -76,6 +78,12 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	next.bulkClass = findBulkClass(table)
 	now := n.mesh.Now()
 	next.recordMoves(now, previous.policy, update)
+	for tenant, prefix := range table.ListReassignedPrefixes(previous.policy, update) {
+		if next.reassignments == nil {
+			next.reassignments = &reassignments{}
+		}
+		next.reassignments.addPrefix(now, tenant, prefix)
+	}
 	for id, move := range next.moves {
 		isAssignedHere := move.startedAt == now && slices.Contains(move.candidates, n.id) && !slices.Contains(move.previous, n.id)
 		if attached := n.sites.find(id); isAssignedHere && attached != nil && attached.hasEdge() {

@@ -26,6 +26,10 @@ type classifiedPacket struct {
 	plannedCopy uint8
 	// avoidedPoP is the PoP that got the first copy of a hedged packet, or 0.
 	avoidedPoP wire.PoPID
+	// secondCopyCount counts the copies with number 1 that this machine knows of.
+	secondCopyCount uint8
+	// isDiscarded marks the second copy of wire.TreatmentExclusive, which only causes probes and hints.
+	isDiscarded bool
 }
 
 // selectEgressLink gives the copies of a packet to one member, unless the destination's edge eliminates them.
@@ -94,7 +98,17 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 		}
 		egress, treatment = spilled.egress, treatment|spilled.treatment
 	}
+	if needsExclusiveDiversion(packet, egress, received, treatment) {
+		treatment |= wire.TreatmentExclusive
+	}
 	w.correctTreatment(source, packet, received, treatment)
+	if !w.checkPin(source, packet, egress, received, treatment) {
+		return drop.WrongDestination
+	}
+	if packet.isDiscarded {
+		w.searchDetours(egress, packet)
+		return drop.SecondCopy
+	}
 	if !ok {
 		w.countSentPacket(packet, received, class, 0)
 		return drop.NotReady

@@ -31,16 +31,22 @@ var localRoute = &failover.Route{Copies: [2]failover.Candidate{{Grade: failover.
 // A route in doubt has failed or has only stalled, and it takes most of a second to tell. Meanwhile an
 // expedited packet is hedged: it keeps its route, and a second copy takes a better one (journal/hedging.md).
 func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet *classifiedPacket) drop.Reason {
+	if packet.Tag.IsDivergent {
+		packet.secondCopyCount = 1
+	}
 	if egress.successor != 0 {
 		w.sendSuccessorCopy(egress, packet)
 	}
 	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && !only.Join(egress.site).NeedsHedge() {
-		return w.sendProbedCopy(egress, only, packet.copyNumber, packet)
+		return w.sendProbedCopy(egress, only, packet.getFirstCopyNumber(), packet)
 	}
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
-	hasSecond := packet.class.Copies > 1 && second.Target != nil
-	if hasSecond && packet.Tag.IsDivergent { // Another machine sends the other copy.
+	hasSecond, isHedged := packet.class.Copies > 1 && second.Target != nil, false
+	switch {
+	case hasSecond && packet.Tag.IsDivergent: // Another machine sends the other copy.
 		first, hasSecond = egress.extendRoute(chosen.Copies[packet.plannedCopy]), false
+	case !hasSecond && packet.class.Copies > 1 && !packet.Tag.IsDivergent && w.hasRedundantMembers(first.Segments):
+		second, hasSecond = first, true
 	}
 	if packet.avoidedPoP != 0 {
 		hedge := w.selectHedge(&first, chosen, packet)
@@ -51,8 +57,12 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		if packet.class.Service == wire.ServiceExpedited {
 			hedge = w.selectHedge(&first, chosen, packet)
 		}
-		if hedge.Reason() > first.Reason() {
-			second, hasSecond = hedge, true
+		switch {
+		case hedge.Reason() <= first.Reason():
+		case packet.secondCopyCount > 0 && packet.hasTwoRecipients():
+			first = hedge
+		default:
+			second, hasSecond, isHedged = hedge, true, true
 			w.tagCopies(packet, egress, hedge.egress)
 			w.CountHedgedPacket()
 		}
@@ -61,12 +71,43 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 			w.sendOneWayCopies(&first, packet)
 		}
 	}
-	if !hasSecond {
-		return w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
+	if hasSecond && !isHedged {
+		w.tagCopies(packet, egress, second.egress)
 	}
-	w.tagCopies(packet, egress, second.egress)
-	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
+	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.getFirstCopyNumber(), packet)
+	if !hasSecond {
+		return reason
+	}
 	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
+}
+
+// hasRedundantMembers reports whether two copies along segments take different members of some PoP after this one.
+func (w *worker) hasRedundantMembers(segments wire.SegmentList) bool {
+	for index := 1; index < segments.Len(); index++ {
+		if next := w.config.findNeighbor(segments[index].PoP()); next != nil && next.members.GetView().Eligible.Len() > 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// hasTwoRecipients reports whether the destination site has two edges. One that has just taken over delivers a
+// packet once it has a copy 0 and a copy 1, so a packet with a copy 0 must not have a third copy for the other.
+func (p *classifiedPacket) hasTwoRecipients() bool { return p.destination.CountEdges() > 1 }
+
+// getFirstCopyNumber must follow the last tagCopies. See hasTwoRecipients.
+func (p *classifiedPacket) getFirstCopyNumber() uint8 {
+	if p.secondCopyCount > 1 && p.Tag.IsDivergent && p.hasTwoRecipients() {
+		return 1
+	}
+	return p.copyNumber
+}
+
+// needsExclusiveDiversion reports whether a diverted flow should not be divergent. Only one of its copies arrives,
+// which an edge in quarantine drops. In a split, the active PoP's copy may still get through one way, so that needs
+// a destination with two edges, whose quarantine can last.
+func needsExclusiveDiversion(packet *classifiedPacket, egress egressChoice, received, expected wire.Treatment) bool {
+	return expected&wire.TreatmentDiverted != 0 && received&wire.TreatmentSupportsPins != 0 && (egress.isWorking() || packet.hasTwoRecipients())
 }
 
 // sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show.
@@ -80,8 +121,20 @@ func (w *worker) sendSuccessorCopy(drained egressChoice, packet *classifiedPacke
 // tagCopies must run for each further copy of packet before any copy leaves.
 func (w *worker) tagCopies(packet *classifiedPacket, first, further egressChoice) {
 	w.TagPacket(&packet.Packet)
+	packet.secondCopyCount++
 	packet.Tag.IsDivergent = packet.Tag.IsDivergent || first.aggregate != further.aggregate ||
 		first.aggregate != nil && first.aggregate.egress.members.GetView().Eligible.Len() > 1
+}
+
+// tagSpeculativeCopy is tagCopies for a copy that leaves before the later ones are known. It reports whether to send it.
+func (w *worker) tagSpeculativeCopy(packet *classifiedPacket, first, further egressChoice) bool {
+	hasTwoRecipients := packet.hasTwoRecipients()
+	if packet.isDiscarded || hasTwoRecipients && packet.copyNumber != 0 { // The machine with copy 0 would not know of it.
+		return false
+	}
+	w.tagCopies(packet, first, further)
+	packet.Tag.IsDivergent = packet.Tag.IsDivergent || hasTwoRecipients
+	return true
 }
 
 // sendProbedCopy adds the route's probe to the datagram if one is due.
@@ -152,8 +205,7 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			if isNew {
 				w.sendProbe(detour.Segments, speculativeClass.Service, wire.TransitFlow{Label: packet.flowLabel}, detour.Probe)
 			}
-			if hasCopies {
-				w.tagCopies(packet, first, egress)
+			if hasCopies && w.tagSpeculativeCopy(packet, first, egress) {
 				speculative := *packet
 				speculative.class = &speculativeClass
 				w.sendCopy(egress, detour.Segments, 1, &speculative)
@@ -176,8 +228,8 @@ func (w *worker) sendOneWayCopies(first *copyRoute, packet *classifiedPacket) {
 		direct, selection := wire.NewSegmentList(w.node.id, id), packet.selectEgressLink(egress.aggregate.egress, 1).peer.Selection()
 		for provider := range selection.GetBestProviders().All() {
 			isFirstDirectCopy := provider == selection.SelectProvider(wire.AnyProvider, 0) && direct != first.Segments.RemoveProviders()
-			if isFirstDirectCopy && !egress.isReportedDown() || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement) {
-				w.tagCopies(packet, first.egress, egress)
+			isAdmitted := isFirstDirectCopy && !egress.isReportedDown() || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement)
+			if isAdmitted && w.tagSpeculativeCopy(packet, first.egress, egress) {
 				w.sendCopyOnProvider(egress, direct, provider, 1, packet)
 			}
 		}
@@ -189,8 +241,9 @@ func (w *worker) markSecondCopy(source *attachedSite, packet *classifiedPacket, 
 	if packet.copyNumber = 1; received&wire.StandbyTreatments == 0 {
 		packet.plannedCopy = 1
 	}
+	packet.isDiscarded = received&wire.TreatmentDiverted != 0 && !packet.Tag.IsDivergent
 	for _, id := range w.config.policy.Site(source.id).PoPs {
-		if received&wire.TreatmentHedged != 0 && id != w.node.id && packet.avoidedPoP == 0 {
+		if received&wire.TreatmentExclusive == wire.TreatmentHedged && id != w.node.id && packet.avoidedPoP == 0 {
 			packet.avoidedPoP = id
 		}
 	}

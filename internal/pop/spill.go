@@ -45,8 +45,8 @@ func (w *worker) spillPacket(source *attachedSite, egress egressChoice, packet *
 		surplus.RecordSpilledPacket(w.Now(), offered)
 		result.egress, fits = other, other.limits == nil || other.limits.FindSurplusFlow(offered) == nil
 	}
-	// The standby PoP gets a divergent copy, and must not divert the flow back.
-	if !fits && hasStandby && !packet.Tag.IsDivergent {
+	// The standby PoP must not divert the flow back.
+	if !fits && hasStandby && !packet.Tag.IsDivergent && received&wire.TreatmentFallback == 0 {
 		result.treatment = wire.TreatmentDiverted
 	}
 	return result

@@ -39,7 +39,8 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 	if site == nil {
 		return status
 	}
-	status.IsSplit = w.hasLastingSplit(site)
+	status.IsSplit, status.SupportsPins = w.hasLastingSplit(site), true
+	status.DuplicatedCodePoints = w.config.policy.GetDuplicatedCodePoints(site.Tenant)
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)
 	for _, id := range site.PoPs {

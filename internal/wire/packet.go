@@ -89,13 +89,20 @@ const (
 	TreatmentDiverted
 	// TreatmentSecondCopy marks the second of two divergent copies, from an edge or to it.
 	TreatmentSecondCopy
-	// TreatmentFallback marks the second copy that the standby PoP gets while no PoP answers the edge.
+	// TreatmentFallback marks a packet that the standby PoP must not divert back: the second copy while no PoP
+	// answers the edge, or the first of TreatmentExclusive.
 	TreatmentFallback
+	// TreatmentPinned means that the edge has a recent Pin other than 0 for the packet's destination.
+	TreatmentPinned
+	// TreatmentSupportsPins means that a divergent tag has a Pin, and that the edge knows TreatmentExclusive.
+	TreatmentSupportsPins
 
+	// TreatmentExclusive is a diversion whose second copy the active PoP discards, so that the first is not divergent.
+	TreatmentExclusive = TreatmentDiverted | TreatmentHedged
 	// StandbyTreatments are those that involve the standby PoP.
 	StandbyTreatments = TreatmentHedged | TreatmentDiverted | TreatmentFallback
 	// CopyTreatments describe one copy instead of its flow, and are never hinted.
-	CopyTreatments = TreatmentSecondCopy | TreatmentFallback
+	CopyTreatments = TreatmentSecondCopy | TreatmentFallback | TreatmentPinned | TreatmentSupportsPins
 )
 
 // AccessPacket is the value of a RecordPacket.

@@ -32,6 +32,10 @@ type AccessStatus struct {
 	Edges        EdgeView
 	// IsSplit means that the PoP has no route to the site's other PoP.
 	IsSplit bool
+	// SupportsPins is false for version 0.2.0, whose status ends before DuplicatedCodePoints.
+	SupportsPins bool
+	// DuplicatedCodePoints lets the edge duplicate the packets of a flow that has no hint yet.
+	DuplicatedCodePoints CodePointSet
 }
 
 // accessIsSplit is among the flags of the MemberStatus.
@@ -52,7 +56,11 @@ func (s AccessStatus) Append(buffer []byte) []byte {
 	if s.IsSplit {
 		buffer[flagsOffset] |= accessIsSplit
 	}
-	return s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
+	buffer = s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
+	if s.SupportsPins {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.DuplicatedCodePoints))
+	}
+	return buffer
 }
 
 // ParseAccessStatus decodes the value of a RecordStatus from a PoP to an edge.
@@ -60,13 +68,17 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 	if len(value) < accessStatusSize {
 		return AccessStatus{}, false
 	}
-	return AccessStatus{
+	status := AccessStatus{
 		MemberStatus: parseMemberStatus(value),
 		SiteDigest:   binary.BigEndian.Uint64(value[memberStatusSize:]),
 		RoutesDigest: binary.BigEndian.Uint64(value[memberStatusSize+8:]),
 		Edges:        parseEdgeView(value[memberStatusSize+16:]),
 		IsSplit:      value[0]&accessIsSplit != 0,
-	}, true
+	}
+	if status.SupportsPins = len(value) >= accessStatusSize+8; status.SupportsPins {
+		status.DuplicatedCodePoints = CodePointSet(binary.BigEndian.Uint64(value[accessStatusSize:]))
+	}
+	return status, true
 }
 
 // MoveOverlap is how long PoPs may still deliver through a site's previous PoPs after its

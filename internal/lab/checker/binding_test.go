@@ -31,6 +31,15 @@ func newMove(class string, gap evidence.Interval) *fixture {
 	return f
 }
 
+// newLateMove lets the old owner get packets until 20 s. With isBinding, the new owner gets them too from 11 s on, so
+// that the flow has no outage. Otherwise those would be duplicates.
+func newLateMove(isBinding bool) *fixture {
+	if isBinding {
+		return newMove(scenario.ClassBulk, newInterval(20, 11))
+	}
+	return newMove(scenario.ClassBulk, newInterval(20, 20))
+}
+
 func TestMovedPrefix(t *testing.T) {
 	assert.Equal(t, 1500, newMove(scenario.ClassDefault, newInterval(11, 11)).checkRun(t).Packets.Delivered)
 	late, early := newMove(scenario.ClassDefault, newInterval(13, 13)), newMove(scenario.ClassDefault, newInterval(9.9, 9.9))
@@ -55,7 +64,7 @@ func TestChangeBindsEveryPoPWithARouteToIt(t *testing.T) {
 		"not over a one-way route":   {[]string{partition, "{action: set_paths, from: [p1, p3], one_way: true, down: true}"}, 99, lateCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newMove(scenario.ClassBulk, newInterval(20, 11))
+			f := newLateMove(test.expectedExemptCount < lateCount)
 			f.addFault(t, newInterval(2, test.endSeconds), test.faults...)
 			var failures []report.Promise
 			if test.expectedExemptCount < lateCount {
@@ -70,7 +79,7 @@ func TestChangeBindsEveryPoPWithARouteToIt(t *testing.T) {
 
 func TestBoundPoPSpreadsAChangeWithoutAController(t *testing.T) {
 	for killSeconds, failures := range map[float64][]report.Promise{12: nil, 12.1: {report.NoMisdelivery}} {
-		f := newMove(scenario.ClassBulk, newInterval(20, 11))
+		f := newLateMove(failures != nil)
 		f.addFault(t, newInterval(2, 15), "{action: partition, pops: [p0, p2]}", "{action: set_paths, from: [p1, p3], down: true}")
 		f.killNodes(newInterval(killSeconds, 99), evidence.RoleController, 0, 1, 2)
 		assert.Equal(t, 150*len(failures), f.checkRun(t, failures...).Packets.Misdelivered)
@@ -148,14 +157,11 @@ func TestForbiddenFlowStopsAndResumes(t *testing.T) {
 	deniedSource.checkRun(t, report.Recovery)
 }
 
-func TestOnlyASecondDeliveryToOneSiteIsADuplicate(t *testing.T) {
-	for _, test := range []struct {
-		sites    []int
-		failures []report.Promise
-	}{{[]int{2, 3}, nil}, {[]int{2, 2}, []report.Promise{report.NoMisdelivery}}, {[]int{2, 3, 3}, []report.Promise{report.NoMisdelivery}}} {
+func TestASecondDeliveryToAnySiteIsADuplicate(t *testing.T) {
+	for _, sites := range [][]int{{2, 3}, {2, 2}, {2, 3, 3}} {
 		f := newFixture()
 		f.Run.Timeline.OwnerChanges = []evidence.OwnerChange{{InitialOwner: 2, Owner: 3, Interval: newInterval(29, 29.1)}}
-		f.addDisturbedFlow(scenario.ClassDefault, newInterval(29.1, 29.12), outcome{path: newPath(0, 0, 2), sites: test.sites})
-		assert.Len(t, test.failures, f.checkRun(t, test.failures...).Packets.Duplicated)
+		f.addDisturbedFlow(scenario.ClassDefault, newInterval(29.1, 29.12), outcome{path: newPath(0, 0, 2), sites: sites})
+		assert.Equal(t, len(sites)-1, f.checkRun(t, report.NoMisdelivery).Packets.Duplicated)
 	}
 }

@@ -58,8 +58,6 @@ func (c *checker) collectDeliveries(flow *flow, conditions []flowCondition) *del
 	result := &deliveries{inOrder: arrivals[:0], bySequence: make([]*delivery, flow.PacketCount)}
 	counts, highestSequence := &c.report.Packets, -1
 	var misdeliveredCount, duplicatedCount int
-	// While a prefix moves, its old and its new owner can each get one copy of a packet.
-	laterDeliveries := map[[2]int]bool{}
 	for _, packet := range arrivals {
 		if problem := c.findMisdelivery(flow, packet); problem != "" {
 			if misdeliveredCount++; misdeliveredCount == 1 {
@@ -67,10 +65,8 @@ func (c *checker) collectDeliveries(flow *flow, conditions []flowCondition) *del
 			}
 			continue
 		}
-		if first, key := result.bySequence[packet.sequence], [2]int{packet.sequence, packet.site}; first != nil {
-			if first.site != packet.site && !laterDeliveries[key] {
-				laterDeliveries[key] = true
-			} else if duplicatedCount++; duplicatedCount == 1 {
+		if first := result.bySequence[packet.sequence]; first != nil {
+			if duplicatedCount++; duplicatedCount == 1 {
 				c.addViolation(report.NoMisdelivery, packet.End, flow, "packet %d was handed to %s again, %.0f ms after its first delivery",
 					packet.sequence, c.describeSite(packet.site), toMilliseconds(packet.End-first.End))
 			}

@@ -1,0 +1,86 @@
+package pop
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"vasterline.dev/vasterline/internal/redundancy"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// reassignmentDuration is how long after this machine has moved a prefix another one may have sent a
+// copy of the same packet to the previous owner: 2 s for a change to spread, the lag between copies, and a margin.
+const reassignmentDuration = 3*time.Second + redundancy.MaxCopyLag
+
+// reassignments holds the prefixes that have recently changed their owner. It is safe for concurrent use.
+type reassignments struct {
+	endsAt atomic.Int64
+	mutex  sync.RWMutex
+	// Each generation maps a prefix to the end of its reassignmentDuration. Element 0 is the current one.
+	generations [2]map[wire.TenantID]*bart.Table[time.Duration]
+	rotatesAt   time.Duration
+}
+
+func (r *reassignments) addPrefix(now time.Duration, tenant wire.TenantID, prefix netip.Prefix) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	endsAt := now + reassignmentDuration
+	if now >= r.rotatesAt {
+		r.generations[0], r.generations[1], r.rotatesAt = map[wire.TenantID]*bart.Table[time.Duration]{}, r.generations[0], endsAt
+	}
+	if r.generations[0][tenant] == nil {
+		r.generations[0][tenant] = &bart.Table[time.Duration]{}
+	}
+	r.generations[0][tenant].Insert(prefix, endsAt)
+	r.endsAt.Store(int64(endsAt))
+}
+
+// containsAddress takes a nil r for a node that has seen no reassignment.
+func (r *reassignments) containsAddress(now time.Duration, tenant wire.TenantID, address netip.Addr) bool {
+	return r != nil && int64(now) < r.endsAt.Load() && r.searchGenerations(now, tenant, address)
+}
+
+func (r *reassignments) searchGenerations(now time.Duration, tenant wire.TenantID, address netip.Addr) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, generation := range r.generations {
+		if table := generation[tenant]; table != nil {
+			for _, endsAt := range table.Supernets(netip.PrefixFrom(address, address.BitLen())) {
+				if now < endsAt {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// checkPin reports whether packet may go to its destination, given that the edge may have sent a copy to another
+// machine. It also corrects what the edge knows of the destination. expected is the treatment of the flow.
+func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress egressChoice, received, expected wire.Treatment) (isAllowed bool) {
+	if received&wire.TreatmentSupportsPins == 0 || expected == 0 && received&wire.TreatmentPinned == 0 && !packet.Tag.IsDivergent {
+		return true
+	}
+	destination := packet.destination
+	hint := wire.DestinationHint{}
+	if destination.ID != packet.entry.destination.ID || w.config.reassignments.containsAddress(w.Now(), destination.Tenant, w.flow.Destination) {
+		hint.Pin = wire.NewPin(destination.ID)
+	}
+	pin := packet.Tag.GetPin()
+	isAllowed = !packet.Tag.IsDivergent || pin == hint.Pin || pin == wire.NewPin(destination.ID)
+	// The machine with copy 0 decides. If it reaches neither site, it diverts the flow, and the other gets copy 0.
+	hint.HasPin = packet.copyNumber == 0 && !egress.hasFailed() && (!isAllowed || (hint.Pin != 0) != (received&wire.TreatmentPinned != 0))
+	hint.IsDuplicated = expected&wire.TreatmentDuplicated != 0 && expected&^received != 0 &&
+		!w.config.policy.GetDuplicatedCodePoints(destination.Tenant).Contains(w.flow.DSCP)
+	if (hint.HasPin || hint.IsDuplicated) && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
+		hint.HintedDestination = wire.HintedDestination{Address: w.flow.Destination.As16(), DSCP: w.flow.DSCP}
+		for edge := range source.edges.all {
+			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, hint)
+		}
+	}
+	return isAllowed
+}
