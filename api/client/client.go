@@ -86,14 +86,15 @@ func newEndpointPool(options Options, tlsConfig *tls.Config) (*endpointPool, err
 	pool := &endpointPool{
 		token:          options.Token,
 		disableRetries: options.DisableRetries,
+		dial:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 			TLSClientConfig:     tlsConfig,
 			TLSHandshakeTimeout: connectTimeout,
 			ForceAttemptHTTP2:   true,
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingInterval},
 		},
 	}
+	pool.transport.DialContext = pool.dialEndpoint
 	for _, endpoint := range options.Endpoints {
 		address := strings.TrimSuffix(strings.TrimPrefix(endpoint, "https://"), "/")
 		_, port, _ := net.SplitHostPort(address) // The port is empty after an error.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
@@ -34,6 +35,7 @@ type endpointPool struct {
 	token          string
 	disableRetries bool
 	transport      *http.Transport
+	dial           func(ctx context.Context, network, address string) (net.Conn, error)
 	// failoverCount selects the current address.
 	failoverCount atomic.Uint64
 	// replicaEndpoints holds the []string of the latest EndpointsHeader.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/pki"
 )
 
@@ -42,4 +44,24 @@ func TestBackupWithoutADeadlineEnds(t *testing.T) {
 		require.ErrorContains(t, err, "refused")
 		require.Equal(t, defaultCallTimeout, time.Since(start))
 	})
+}
+
+func TestAddressesOfADeadReplicaCostOneDelay(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{})
+	options.Endpoints = append([]string{"dead:1", "dead:2", "dead:3", "dead:4"}, options.Endpoints...)
+	client, err := New(options)
+	require.NoError(t, err)
+	defer client.Close()
+	dial := client.pool.dial
+	client.pool.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "dead:") {
+			_ = ctxtime.Sleep(ctx, connectTimeout)
+			return nil, context.DeadlineExceeded
+		}
+		return dial(ctx, network, address)
+	}
+	start := time.Now()
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+	assert.Less(t, time.Since(start), connectTimeout)
 }
