@@ -6,8 +6,8 @@
 
 **Cause.** A member's drain looked only at its packets.
 
-**Fix.** It also needs an active sibling that is undrained or was drained later, or else a complete drain of the PoP. The command says so.
+**Fix.** It also needs an active sibling that is undrained or was drained later, or else a complete drain of the PoP, which that of all its members implies.
 
-**Cost.** The last member needs `pop drain NAME`.
+**Cost.** Beside a dead, undrained sibling, the last member needs `pop drain NAME`.
 
 **Test.** `TestDrainOfTheLastActiveMemberWaitsForThatOfItsPoP`.

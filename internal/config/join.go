@@ -86,7 +86,7 @@ func (s *State) ListJoinPops() []*vasterlinev1.PopEndpoint {
 	var endpoints []*vasterlinev1.PopEndpoint
 	providerIDs := s.getProviderIDs()
 	for object := range s.Objects(vasterlinev1.KindPop) {
-		if pop := object.GetPop(); pop.HasJoined() && !pop.Drained {
+		if pop := object.GetPop(); pop.HasJoined() && !pop.Drained && (s.getRulesVersion() < thirdReleaseRules || !pop.IsOutOfService()) {
 			endpoints = append(endpoints, vasterlinev1.NewPopEndpoint(pop, providerIDs))
 		}
 	}

@@ -58,6 +58,7 @@ func (t *transaction) editObject(key objectKey) (*vasterlinev1.Object, *Error) {
 
 // finalizeState indexes the written objects and validates the end state.
 func (t *transaction) finalizeState() *Error {
+	t.assignDrainOrders()
 	summary := &vasterlinev1.ApplyResponse{}
 	var changedKeys []objectKey
 	for _, key := range t.writtenKeys {

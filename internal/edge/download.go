@@ -58,7 +58,7 @@ func (r *receiver) requestChunks() time.Duration {
 		}
 		if chunks, isDue := state.chunks.TakeRequest(r.Now()); isDue {
 			request := wire.AssignmentRequest{WithRoutes: r.node.options.FetchRoutes, Base: wire.NewConfigVersion(state.base), ChunkRequest: chunks}
-			r.SendControl(source.getPeer(), wire.RecordMessage, append(wire.AppendMessage(nil, request), wire.WithBackupPrefixes))
+			r.SendControl(source.getPeer(), wire.RecordMessage, append(wire.AppendMessage(nil, request), wire.WithBackupPrefixes|wire.WithDrainOrders))
 		}
 		next = min(next, state.chunks.GetNextRequestTime())
 	}
@@ -106,6 +106,7 @@ func (r *receiver) handleChunk(source *popLink, chunk wire.AssignmentChunk, data
 // hasSameContent reports whether update differs from the edge's assignment at most in its version.
 func (r *receiver) hasSameContent(update *controlv1.AssignmentUpdate) bool {
 	return (!r.node.options.FetchRoutes || update.RoutesDigest == r.routesDigest) && slices.Equal(update.Assignment.Prefixes, r.assignment.GetPrefixes()) &&
+		slices.Equal(update.Assignment.BackupPrefixes, r.assignment.GetBackupPrefixes()) &&
 		slices.EqualFunc(update.Assignment.Pops, r.assignment.GetPops(), func(a, b *vasterlinev1.PopEndpoint) bool { return proto.Equal(a, b) })
 }
 

@@ -41,6 +41,7 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 			assigned.drainedAt = r.Now()
 		}
 		r.pops = append(r.pops, assigned)
+		group.SetDrainOrder(listed.Index, listed.DrainOrder)
 		if joined.Add(listed.Index); listed.IsDrained {
 			drained.Add(listed.Index)
 		}

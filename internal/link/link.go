@@ -72,6 +72,7 @@ type Link struct {
 	// lastTrafficAt is when customer traffic was last sent on any path.
 	lastTrafficAt time.Duration
 	admitsProbes  func(time.Duration, wire.ProviderID) bool
+	drainOrders   [wire.MaxProviders]uint32
 	// removedBytes keeps the counts of a path cumulative when its provider returns.
 	removedBytes [wire.MaxProviders]struct{ sent, received uint64 }
 }
@@ -148,6 +149,9 @@ func (l *Link) SetProviders(providers, drained ProviderSet) {
 		l.pathsByProvider[current.provider].Store(current)
 	}
 }
+
+// SetDrainOrders takes a greater value for each provider that was drained later. Poll must follow.
+func (l *Link) SetDrainOrders(orders [wire.MaxProviders]uint32) { l.drainOrders = orders }
 
 func (l *Link) newPath(provider wire.ProviderID) *path {
 	return &path{provider: provider, nextProbeAt: Never, sentBytes: l.removedBytes[provider].sent, receivedBytes: l.removedBytes[provider].received}

@@ -154,11 +154,12 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 	return next
 }
 
-// rankPath orders paths by state, except that a drained one follows all that deliver as well. Its port may be stopped at any time.
+// rankPath orders paths by state, except that a drained one follows all that deliver as well, or were
+// drained later. Its port may be stopped at any time.
 func (l *Link) rankPath(now time.Duration, p *path) uint64 {
 	state, drainRank := l.getState(now, p), uint64(math.MaxUint32)
 	if p.isDrained && state > health.Suspect {
-		drainRank = 0
+		drainRank = uint64(l.drainOrders[p.provider])
 	}
 	return uint64(min(state, health.Recovering))<<40 | drainRank<<8 | uint64(state)
 }

@@ -63,8 +63,8 @@ func buildType(field protoreflect.FieldDescriptor) reflect.Type {
 	if message := field.Message(); message != nil {
 		var fields []reflect.StructField
 		for index := range message.Fields().Len() {
-			// The controller assigns IDs and identities.
-			if child := message.Fields().Get(index); child.Name() != "id" && !strings.HasSuffix(string(child.Name()), "identity") {
+			// The controller assigns IDs, identities and drain orders.
+			if child := message.Fields().Get(index); child.Name() != "id" && child.Name() != "drain_order" && !strings.HasSuffix(string(child.Name()), "identity") {
 				fields = append(fields, newStructField(string(child.Name()), buildType(child)))
 			}
 		}

@@ -23,7 +23,9 @@ type Group struct {
 
 	mutex           sync.Mutex
 	joined, drained wire.MemberSet
-	// lastDrained holds the members of the latest drain. The earlier ones may already be stopping.
+	// Members that were drained before another may already be stopping. lastDrained holds those of the latest
+	// drain that this node has seen begin, for equal drainOrders.
+	drainOrders [wire.MaxMembers]uint32
 	lastDrained wire.MemberSet
 	// undrained holds the members without a status since their drain ended.
 	undrained wire.MemberSet
@@ -56,6 +58,29 @@ func (g *Group) Configure(joined, drained wire.MemberSet) (toCheck wire.MemberSe
 		g.joined, g.drained, g.undrained = joined, drained, g.undrained|toCheck
 	})
 	return toCheck
+}
+
+// SetDrainOrder precedes the Configure that drains the member.
+func (g *Group) SetDrainOrder(index wire.MemberIndex, order uint32) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.drainOrders[index] = order
+}
+
+// selectLatestDrains returns the undrained members of candidates, or else those with the greatest drain order.
+func (g *Group) selectLatestDrains(candidates wire.MemberSet) (latest wire.MemberSet) {
+	var latestOrder uint32
+	for index := range candidates.All {
+		switch order := g.drainOrders[index]; {
+		case !g.drained.Contains(index):
+			return candidates &^ g.drained
+		case order > latestOrder:
+			latest, latestOrder = 1<<index, order
+		case order == latestOrder:
+			latest.Add(index)
+		}
+	}
+	return latest
 }
 
 // ForgetMember precedes the first session with a new key of a member.
@@ -162,7 +187,7 @@ func (g *Group) buildView() (view View) {
 	}
 	view.Joined, view.Drained = g.joined, g.drained
 
-	view.Eligible = applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained, ^g.drained, g.lastDrained, ^heldDown)
+	view.Eligible = applyPreferences(g.selectLatestDrains(applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained)), g.lastDrained, ^heldDown)
 	view.Claiming &= view.Working
 	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()

@@ -11,15 +11,17 @@ import (
 // MemberEndpoint is one machine of a PoP, and the paths to it.
 type MemberEndpoint struct {
 	PeerConfig
-	Index     wire.MemberIndex
-	PublicKey session.PublicKey
-	IsDrained bool
+	Index      wire.MemberIndex
+	PublicKey  session.PublicKey
+	IsDrained  bool
+	DrainOrder uint32
 }
 
 // ParseMembers returns the members of a PoP that have joined. A port without a valid address has no path.
 func ParseMembers(endpoint *vasterlinev1.PopEndpoint) (members []MemberEndpoint) {
 	for _, listed := range endpoint.ListMembers() {
 		parsed := MemberEndpoint{PeerConfig: PeerConfig{Name: endpoint.GetName()}, Index: wire.MemberIndex(listed.GetIndex()), IsDrained: listed.GetDrained()}
+		parsed.DrainOrder = listed.GetDrainOrder()
 		if copy(parsed.PublicKey[:], listed.GetPublicKey()) < len(parsed.PublicKey) || listed.GetIndex() >= wire.MaxMembers ||
 			len(listed.GetAddresses()) != len(endpoint.GetPorts()) {
 			continue
@@ -50,5 +52,6 @@ func (c *PeerConfig) addPort(port *vasterlinev1.PortEndpoint, addressText string
 	c.Addresses[provider].Remote = address
 	if port.GetDrained() {
 		c.Drained.Add(provider)
+		c.DrainOrders[provider] = port.GetDrainOrder()
 	}
 }

@@ -51,6 +51,7 @@ type PeerConfig struct {
 	Name               string
 	Profile            link.Profile
 	Providers, Drained link.ProviderSet
+	DrainOrders        [wire.MaxProviders]uint32
 	// The rest is ignored for RoleSite. The rates are those declared for an uplink, or 0.
 	SendKbps, ReceiveKbps uint32
 	// Addresses is indexed by provider.
@@ -112,6 +113,7 @@ func (p *Peer) Configure(config *PeerConfig) {
 	profile.IsMetered = p.uplink.IsMetered
 	p.link.SetProfile(profile)
 	p.link.SetProviders(config.Providers, config.Drained)
+	p.link.SetDrainOrders(config.DrainOrders)
 	if p.role != RoleSite {
 		p.sendKbps.Store(config.SendKbps)
 		p.receiveKbps.Store(config.ReceiveKbps)

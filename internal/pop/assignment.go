@@ -27,8 +27,9 @@ type encodedAssignment struct {
 }
 
 type assignmentKey struct {
-	base, version                  wire.ConfigVersion
-	withRoutes, withBackupPrefixes bool
+	base, version wire.ConfigVersion
+	withRoutes    bool
+	options       byte
 }
 
 // assignmentCache holds the document that one edge is fetching.
@@ -49,7 +50,10 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 		return drop.Malformed
 	}
 	version := wire.ConfigVersion{Generation: uint8(config.generation), Revision: config.revision}
-	cache, key := &attached.assignments[edge.index], assignmentKey{request.Base, version, request.WithRoutes, len(options) > 0 && options[0]&wire.WithBackupPrefixes != 0}
+	cache, key := &attached.assignments[edge.index], assignmentKey{request.Base, version, request.WithRoutes, 0}
+	if len(options) > 0 {
+		key.options = options[0] & (wire.WithBackupPrefixes | wire.WithDrainOrders)
+	}
 	if document := cache.document.Load(); document != nil && (document.ID == request.Document || document.assignmentKey == key) {
 		w.sendAssignmentChunks(peer, document, request.ChunkRequest)
 	} else if !cache.isBuilding.Swap(true) {
@@ -58,8 +62,13 @@ func (w *worker) handleAssignmentRequest(attached *attachedSite, peer *mesh.Peer
 			defer cache.isBuilding.Store(false)
 			update := config.buildAssignmentUpdate(site, request)
 			update.SiteDigest, update.RoutesDigest = status.SiteDigest, status.RoutesDigest
-			if key.withBackupPrefixes {
+			if key.options&wire.WithBackupPrefixes != 0 {
 				update.Assignment.BackupPrefixes = formatPrefixes(site.BackupPrefixes)
+			}
+			for index, endpoint := range update.Assignment.Pops {
+				if key.options&wire.WithDrainOrders == 0 {
+					update.Assignment.Pops[index] = config.findPoP(wire.PoPID(endpoint.Id)).unorderedEndpoint
+				}
 			}
 			data, _ := proto.Marshal(update) // All its strings are valid UTF-8.
 			document := &encodedAssignment{transfer.NewDocument(data), key}

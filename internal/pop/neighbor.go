@@ -131,6 +131,7 @@ func (l *memberLink) leadsTo(endpoint mesh.MemberEndpoint) bool {
 func (n *Node) configureLinks(remote *neighbor, endpoint *vasterlinev1.PopEndpoint, ports *mesh.PeerConfig) {
 	var joined, drained wire.MemberSet
 	for _, listed := range mesh.ParseMembers(endpoint) {
+		remote.members.SetDrainOrder(listed.Index, listed.DrainOrder)
 		if joined.Add(listed.Index); listed.IsDrained {
 			drained.Add(listed.Index)
 		}
@@ -146,6 +147,7 @@ func (n *Node) configureLinks(remote *neighbor, endpoint *vasterlinev1.PopEndpoi
 		configured.config.Drained |= ports.Drained
 		for provider := range configured.config.Addresses {
 			configured.config.Addresses[provider].LocalIndex = ports.Addresses[provider].LocalIndex
+			configured.config.DrainOrders[provider] = max(listed.DrainOrders[provider], ports.DrainOrders[provider])
 		}
 	}
 	toCheck := remote.members.Configure(joined, drained)

@@ -40,7 +40,7 @@ func (e egressChoice) isWorking() bool {
 // best one. Of two drained PoPs it prefers the later, because the earlier may have been reported as safe to stop.
 func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	const maxScore = 2*int(health.NoFault) + 1
-	bestScore, bestDrainVersion := -1, uint64(0)
+	bestScore, bestDrainRank := -1, uint64(0)
 	var unconfirmed wire.PoPID
 	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
 		candidate, ok := w.evaluateEgress(packet, id)
@@ -54,8 +54,8 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 		} else if health.Unresponsive < candidate.rank && candidate.rank <= health.Unconfirmed {
 			unconfirmed = id
 		}
-		if drainVersion := w.config.getDrainVersion(id); score > bestScore || score == bestScore && drainVersion > bestDrainVersion {
-			best, bestScore, bestDrainVersion = candidate, score, drainVersion
+		if drainRank := w.config.getDrainRank(id); score > bestScore || score == bestScore && drainRank > bestDrainRank {
+			best, bestScore, bestDrainRank = candidate, score, drainRank
 		}
 		if score == maxScore {
 			break
@@ -72,9 +72,10 @@ func (s *snapshot) isPoPDrained(id wire.PoPID) bool {
 	return entry == nil || entry.endpoint.GetDrained()
 }
 
-func (s *snapshot) getDrainVersion(id wire.PoPID) uint64 {
+// getDrainRank is greater for a later drain. This node's own observation ranks those without an order.
+func (s *snapshot) getDrainRank(id wire.PoPID) uint64 {
 	if entry := s.findPoP(id); entry != nil {
-		return entry.drainVersion
+		return uint64(entry.endpoint.GetDrainOrder())<<32 | entry.drainVersion
 	}
 	return 0
 }

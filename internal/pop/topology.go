@@ -21,7 +21,9 @@ type topology struct {
 // popEntry is a PoP of one snapshot.
 type popEntry struct {
 	endpoint *vasterlinev1.PopEndpoint
-	ports    []*vasterlinev1.Port
+	// unorderedEndpoint lacks the drain orders.
+	unorderedEndpoint *vasterlinev1.PopEndpoint
+	ports             []*vasterlinev1.Port
 	// digest changes with endpoint.
 	digest uint64
 	// undrainedAt is when the last drain ended. The PoP may have just restarted, unnoticed.
@@ -60,17 +62,19 @@ func (n *Node) compileTopology(next *snapshot) {
 	next.pops, next.providerNames = nil, [wire.MaxProviders]string{}
 	for id, pop := range n.topology.pops {
 		entry := &popEntry{endpoint: vasterlinev1.NewPopEndpoint(pop, n.topology.providerIDs), ports: pop.GetPorts()}
+		entry.unorderedEndpoint = proto.CloneOf(entry.endpoint)
+		entry.endpoint.AddDrainOrders(pop)
 		encoded, _ := proto.Marshal(entry.endpoint) // It holds only strings that were unmarshaled.
 		entry.digest = maphash.Bytes(digestSeed, encoded)
-		if pop.GetDrained() {
+		if entry.endpoint.GetDrained() {
 			entry.drainVersion = next.topologyVersion
 		}
 		if before := previous.findPoP(id); before != nil {
-			if before.endpoint.GetDrained() && pop.GetDrained() {
+			if before.endpoint.GetDrained() && entry.endpoint.GetDrained() {
 				entry.drainVersion = before.drainVersion
 			}
 			entry.undrainedAt = before.undrainedAt
-			if before.endpoint.GetDrained() && !pop.GetDrained() {
+			if before.endpoint.GetDrained() && !entry.endpoint.GetDrained() {
 				entry.undrainedAt = n.mesh.Now()
 				n.tracker.HandleUndrain(entry.undrainedAt, id)
 			}
@@ -114,7 +118,7 @@ func (n *Node) compilePorts(next *snapshot) {
 		return
 	}
 	declared := mesh.ParsePorts(self.endpoint)
-	next.ports.Drained, next.isDrained = declared.Drained, self.endpoint.GetDrained()
+	next.ports.Drained, next.ports.DrainOrders, next.isDrained = declared.Drained, declared.DrainOrders, self.endpoint.GetDrained()
 	for name, id := range n.topology.providerIDs {
 		provider, localIndex := wire.ProviderID(id), slices.Index(n.portNames, name)
 		switch {

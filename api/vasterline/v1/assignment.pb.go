@@ -139,7 +139,9 @@ type PopEndpoint struct {
 	Ports     []*PortEndpoint `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
 	Drained   bool            `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The members that have joined. Empty for a PoP that declares none.
-	Members       []*MemberEndpoint `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*MemberEndpoint `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// See Pop.drain_order. A PoP sets it, also for ports and members, if the edge asks for it.
+	DrainOrder    uint32 `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *PopEndpoint) GetMembers() []*MemberEndpoint {
 	return nil
 }
 
+func (x *PopEndpoint) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
+}
+
 // MemberEndpoint is one machine of a PoP.
 type MemberEndpoint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -224,6 +233,7 @@ type MemberEndpoint struct {
 	// Parallel to PopEndpoint.ports.
 	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Drained       bool     `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	DrainOrder    uint32   `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,12 +296,20 @@ func (x *MemberEndpoint) GetDrained() bool {
 	return false
 }
 
+func (x *MemberEndpoint) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
+}
+
 // PortEndpoint is a PoP's advertised address on one provider.
 type PortEndpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProviderId    uint32                 `protobuf:"varint,1,opt,name=provider_id,json=providerId,proto3" json:"provider_id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Drained       bool                   `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	DrainOrder    uint32                 `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +365,13 @@ func (x *PortEndpoint) GetDrained() bool {
 	return false
 }
 
+func (x *PortEndpoint) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
+}
+
 var File_vasterline_v1_assignment_proto protoreflect.FileDescriptor
 
 const file_vasterline_v1_assignment_proto_rawDesc = "" +
@@ -364,7 +389,7 @@ const file_vasterline_v1_assignment_proto_rawDesc = "" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12'\n" +
 	"\x0fbackup_prefixes\x18\a \x03(\tR\x0ebackupPrefixes\x12;\n" +
 	"\vformer_pops\x18\b \x03(\v2\x1a.vasterline.v1.PopEndpointR\n" +
-	"formerPops\"\xd6\x01\n" +
+	"formerPops\"\xf7\x01\n" +
 	"\vPopEndpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -372,18 +397,24 @@ const file_vasterline_v1_assignment_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x121\n" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.vasterline.v1.PortEndpointR\x05ports\x12\x18\n" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x127\n" +
-	"\amembers\x18\x06 \x03(\v2\x1d.vasterline.v1.MemberEndpointR\amembers\"}\n" +
+	"\amembers\x18\x06 \x03(\v2\x1d.vasterline.v1.MemberEndpointR\amembers\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrder\"\x9e\x01\n" +
 	"\x0eMemberEndpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x18\n" +
-	"\adrained\x18\x04 \x01(\bR\adrained\"c\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrder\"\x84\x01\n" +
 	"\fPortEndpoint\x12\x1f\n" +
 	"\vprovider_id\x18\x01 \x01(\rR\n" +
 	"providerId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrainedB:Z8vasterline.dev/vasterline/api/vasterline/v1;vasterlinev1b\x06proto3"
+	"\adrained\x18\x03 \x01(\bR\adrained\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrderB:Z8vasterline.dev/vasterline/api/vasterline/v1;vasterlinev1b\x06proto3"
 
 var (
 	file_vasterline_v1_assignment_proto_rawDescOnce sync.Once

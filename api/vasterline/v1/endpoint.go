@@ -9,7 +9,7 @@ func NewPopEndpoint(pop *Pop, providerIDs map[string]uint32) *PopEndpoint {
 		Id:        pop.GetId(),
 		Name:      pop.GetName(),
 		PublicKey: pop.GetIdentity().GetPublicKey(),
-		Drained:   pop.GetDrained(),
+		Drained:   pop.IsOutOfService(),
 	}
 	for _, port := range pop.GetPorts() {
 		endpoint.Ports = append(endpoint.Ports, &PortEndpoint{
@@ -34,6 +34,40 @@ func (x *PopEndpoint) addMembers(pop *Pop) {
 			}
 		}
 		x.Members = append(x.Members, added)
+	}
+}
+
+// IsOutOfService reports whether the PoP is drained, as a whole or member by member.
+func (x *Pop) IsOutOfService() bool {
+	_, isDrained := x.FindDrainOrder()
+	return isDrained
+}
+
+// FindDrainOrder returns the order of the drain that took the PoP out of service, if any.
+func (x *Pop) FindDrainOrder() (order uint32, isDrained bool) {
+	if len(x.GetMembers()) == 0 {
+		return x.GetDrainOrder(), x.GetDrained()
+	}
+	for _, member := range x.ListJoinedMembers() {
+		if !member.Drained {
+			return x.DrainOrder, x.Drained
+		}
+		order, isDrained = max(order, member.DrainOrder), true
+	}
+	if x.Drained && (!isDrained || x.DrainOrder < order) {
+		return x.DrainOrder, true
+	}
+	return order, isDrained
+}
+
+// AddDrainOrders completes the endpoint of pop with fields that an edge of version 0.2.0 would refuse.
+func (x *PopEndpoint) AddDrainOrders(pop *Pop) {
+	x.DrainOrder, _ = pop.FindDrainOrder()
+	for index, port := range x.Ports {
+		port.DrainOrder = pop.Ports[index].DrainOrder
+	}
+	for _, member := range x.Members {
+		member.DrainOrder = pop.FindMember(member.Index).GetDrainOrder()
 	}
 }
 

@@ -73,7 +73,7 @@ func (Class_Objective) EnumDescriptor() ([]byte, []int) {
 }
 
 // Object is one configuration object. Objects refer to each other by name. The controller
-// assigns every `id`, `identity` and `revision`, and ignores them in a write.
+// assigns every `id`, `identity`, `drain_order` and `revision`, and ignores them in a write.
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Revision of the transaction that last changed the object.
@@ -364,7 +364,10 @@ type Pop struct {
 	// The PoP's machines, which share its ports and their capacity. Member 0 always exists, with
 	// `identity` and the addresses of `ports`, so it needs an element only for its other settings.
 	// A put keeps the stored members that it does not list.
-	Members       []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
+	// Greater for a later drain of any PoP, member or port. It is 0 for a drain that overlapped no earlier
+	// one, or that began while a node ran an older version than 0.3.0.
+	DrainOrder    uint32 `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +458,13 @@ func (x *Pop) GetMembers() []*Member {
 	return nil
 }
 
+func (x *Pop) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
+}
+
 // Member is one machine of a PoP. Operations and join tokens name it "POP/INDEX".
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -467,8 +477,10 @@ type Member struct {
 	Drained bool `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	// Customer packets that the machine can forward. 0 means no limit.
 	MaxPacketsPerSecond float64 `protobuf:"fixed64,5,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As Pop.drain_order.
+	DrainOrder    uint32 `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -536,6 +548,13 @@ func (x *Member) GetMaxPacketsPerSecond() float64 {
 	return 0
 }
 
+func (x *Member) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
+}
+
 // Port is a PoP's connection to one provider.
 type Port struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -549,8 +568,10 @@ type Port struct {
 	// Exceptions to path_capacity_mbps, by destination PoP name.
 	PathCapacityOverridesMbps map[string]float64 `protobuf:"bytes,5,rep,name=path_capacity_overrides_mbps,json=pathCapacityOverridesMbps,proto3" json:"path_capacity_overrides_mbps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	Drained                   bool               `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// As Pop.drain_order.
+	DrainOrder    uint32 `protobuf:"varint,30,opt,name=drain_order,json=drainOrder,proto3" json:"drain_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -623,6 +644,13 @@ func (x *Port) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *Port) GetDrainOrder() uint32 {
+	if x != nil {
+		return x.DrainOrder
+	}
+	return 0
 }
 
 // Tenant is a customer with its own address space.
@@ -1197,7 +1225,7 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
-	"\x14wireguard_public_key\x18\x03 \x01(\fR\x12wireguardPublicKey\"\x8e\x02\n" +
+	"\x14wireguard_public_key\x18\x03 \x01(\fR\x12wireguardPublicKey\"\xaf\x02\n" +
 	"\x03Pop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x123\n" +
@@ -1206,23 +1234,29 @@ const file_vasterline_v1_objects_proto_rawDesc = "" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12\x1a\n" +
 	"\blatitude\x18\x06 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\a \x01(\x01R\tlongitude\x12/\n" +
-	"\amembers\x18\b \x03(\v2\x15.vasterline.v1.MemberR\amembers\"\xa4\x02\n" +
+	"\amembers\x18\b \x03(\v2\x15.vasterline.v1.MemberR\amembers\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrder\"\xc5\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x123\n" +
 	"\bidentity\x18\x02 \x01(\v2\x17.vasterline.v1.IdentityR\bidentity\x12B\n" +
 	"\taddresses\x18\x03 \x03(\v2$.vasterline.v1.Member.AddressesEntryR\taddresses\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x123\n" +
-	"\x16max_packets_per_second\x18\x05 \x01(\x01R\x13maxPacketsPerSecond\x1a<\n" +
+	"\x16max_packets_per_second\x18\x05 \x01(\x01R\x13maxPacketsPerSecond\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrder\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xec\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x03\n" +
 	"\x04Port\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rcapacity_mbps\x18\x03 \x01(\x01R\fcapacityMbps\x12,\n" +
 	"\x12path_capacity_mbps\x18\x04 \x01(\x01R\x10pathCapacityMbps\x12s\n" +
 	"\x1cpath_capacity_overrides_mbps\x18\x05 \x03(\v22.vasterline.v1.Port.PathCapacityOverridesMbpsEntryR\x19pathCapacityOverridesMbps\x12\x18\n" +
-	"\adrained\x18\x06 \x01(\bR\adrained\x1aL\n" +
+	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1f\n" +
+	"\vdrain_order\x18\x1e \x01(\rR\n" +
+	"drainOrder\x1aL\n" +
 	"\x1ePathCapacityOverridesMbpsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\",\n" +

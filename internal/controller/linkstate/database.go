@@ -112,7 +112,7 @@ func buildDeclaredTopology(providers []*vasterlinev1.Provider, pops []*vasterlin
 	}
 	topology := solver.NewTopology(make([]solver.PoP, len(pops)), providerCount)
 	for from, pop := range pops {
-		topology.PoPs[from] = solver.PoP{ID: wire.PoPID(pop.Id), Drained: pop.Drained}
+		topology.PoPs[from] = solver.PoP{ID: wire.PoPID(pop.Id), Drained: pop.IsOutOfService()}
 		for _, port := range pop.Ports {
 			provider, portBps := providerIDs[port.Provider], port.CapacityMbps*1e6
 			topology.PoPs[from].Ports[provider] = solver.Port{OutboundBps: portBps, InboundBps: portBps, Drained: port.Drained}

@@ -46,7 +46,7 @@ func (o *observer) findNodeFaults(current *Observation) (isInService []bool) {
 			current.Faults = append(current.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{wire.PoPID(pop.Id)}, description: description})
 		}
 		state, subject := current.popStates[index], NewSubject(vasterlinev1.Incident_POP, pop.Id, 0, 0)
-		isInService = append(isInService, pop.HasJoined() && hasStarted(subject, pop.Drained, state == vasterlinev1.PopStatus_UP))
+		isInService = append(isInService, pop.HasJoined() && hasStarted(subject, pop.IsOutOfService(), state == vasterlinev1.PopStatus_UP))
 		if fault, hasFault := popFaults[state]; hasFault && isInService[index] {
 			addFault(NewSubject(fault.kind, pop.Id, 0, 0), fault.severity, fmt.Sprintf("PoP %s %s", pop.Name, fault.text))
 		}

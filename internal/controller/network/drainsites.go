@@ -26,7 +26,7 @@ type popAttachments struct {
 }
 
 // findAttachments takes a member that was drained after drainStart as undrained, because sites prefer it.
-func findAttachments(snapshot *planner.Snapshot, index int, drainStart wire.ConfigVersion) popAttachments {
+func findAttachments(snapshot *planner.Snapshot, index int, drainStart planner.DrainStart) popAttachments {
 	pop, state := snapshot.PoPs[index], snapshot.GetPoPState(index)
 	found := popAttachments{bySite: map[uint32]attachment{}}
 	for _, member := range pop.ListJoinedMembers() {
@@ -52,7 +52,7 @@ func findAttachments(snapshot *planner.Snapshot, index int, drainStart wire.Conf
 
 // listDependentSites returns the sites that keep a drain at the PoP at index from being safe. An edge takes any
 // drained PoP or member as a last resort, so one of them can be idle only because another has taken its sites back.
-func listDependentSites(snapshot *planner.Snapshot, index int, drainStart wire.ConfigVersion) (names []string) {
+func listDependentSites(snapshot *planner.Snapshot, index int, drainStart planner.DrainStart) (names []string) {
 	drained, isDown := snapshot.PoPs[index], isKnownToBeDown(snapshot, index)
 	if !drained.HasJoined() {
 		return nil

@@ -20,10 +20,13 @@ func addMemberStatuses(status *vasterlinev1.PopStatus, snapshot *planner.Snapsho
 	for _, member := range pop.ListJoinedMembers() {
 		added := buildMemberStatus(snapshot, wire.PoPID(pop.Id), member)
 		if member.Drained {
-			added.Drain = buildMemberDrainProgress(snapshot, index, []*vasterlinev1.Member{member}, wire.AnyProvider)
-			if isLastMember(snapshot, index, member) {
-				added.Drain.IsLastMember = status.Drain == nil
-				added.Drain.SafeToStop = added.Drain.SafeToStop && status.Drain.GetSafeToStop()
+			switch {
+			case !isLastMember(snapshot, index, member):
+				added.Drain = buildMemberDrainProgress(snapshot, index, []*vasterlinev1.Member{member}, wire.AnyProvider)
+			case pop.IsOutOfService():
+				added.Drain = buildDrainProgress(snapshot, index, wire.AnyProvider)
+			default:
+				added.Drain = &vasterlinev1.DrainProgress{IsLastMember: true}
 			}
 		}
 		status.Members = append(status.Members, added)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -17,8 +18,7 @@ type Config struct {
 	Classes                         []*vasterlinev1.Class
 	// DrainVersion is the last version that drained or undrained a PoP or port.
 	DrainVersion wire.ConfigVersion
-	// drainVersions holds the version in which this planner first saw each drain.
-	drainVersions map[drain]wire.ConfigVersion
+	drainStarts  map[drain]DrainStart
 }
 
 // apply returns c itself if update changes only sites, tenants and policies.
@@ -33,12 +33,13 @@ func (c *Config) apply(update *vasterlinev1.ConfigUpdate) *Config {
 		return c
 	}
 	next.PoPs, next.OmittedPoPs = selectTopologyPoPs(next.declaredPoPs)
-	if !slices.Equal(c.listDrains(), next.listDrains()) {
+	orders := next.listDrainOrders()
+	if !maps.Equal(c.listDrainOrders(), orders) {
 		next.DrainVersion = wire.NewConfigVersion(update)
 	}
-	next.drainVersions = map[drain]wire.ConfigVersion{}
-	for _, current := range next.listDrains() {
-		next.drainVersions[current] = cmp.Or(c.drainVersions[current], next.DrainVersion)
+	next.drainStarts = map[drain]DrainStart{}
+	for current, order := range orders {
+		next.drainStarts[current] = DrainStart{order, cmp.Or(c.drainStarts[current].seenIn, next.DrainVersion)}
 	}
 	return next
 }
@@ -63,23 +64,24 @@ func selectTopologyPoPs(declared []*vasterlinev1.Pop) (included, omitted []*vast
 // drain names a drained port, or a drained PoP or member if provider is empty.
 type drain struct{ pop, provider string }
 
-func (c *Config) listDrains() (drains []drain) {
+func (c *Config) listDrainOrders() map[drain]uint32 {
+	orders := map[drain]uint32{}
 	for _, pop := range c.declaredPoPs {
-		if pop.Drained {
-			drains = append(drains, drain{pop: pop.Name})
+		if order, isDrained := pop.FindDrainOrder(); isDrained {
+			orders[drain{pop: pop.Name}] = order
 		}
 		for _, member := range pop.Members {
 			if member.Drained {
-				drains = append(drains, drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)})
+				orders[drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)}] = member.DrainOrder
 			}
 		}
 		for _, port := range pop.Ports {
 			if port.Drained {
-				drains = append(drains, drain{pop.Name, port.Provider})
+				orders[drain{pop.Name, port.Provider}] = port.DrainOrder
 			}
 		}
 	}
-	return drains
+	return orders
 }
 
 type configObject interface {

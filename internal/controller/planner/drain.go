@@ -39,6 +39,18 @@ func (l *leader) setDrainProgress(now time.Time, next *Snapshot) {
 	}
 }
 
+// DrainStart orders drains.
+type DrainStart struct {
+	order uint32
+	// seenIn is the version in which this planner first saw the drain.
+	seenIn wire.ConfigVersion
+}
+
+// IsAfter reports whether s is the later drain.
+func (s DrainStart) IsAfter(other DrainStart) bool {
+	return s.order > other.order || s.order == other.order && s.seenIn.IsAfter(other.seenIn)
+}
+
 // setDrainOrder needs a topology that is parallel to c.PoPs.
 func (c *Config) setDrainOrder(topology *solver.Topology) {
 	for index, pop := range c.PoPs {
@@ -51,23 +63,23 @@ func (c *Config) setDrainOrder(topology *solver.Topology) {
 
 func (c *Config) countLaterDrains(earlier drain) (count uint8) {
 	const maxCount = 100 // Keeps the cost of the longest route finite.
-	version, isDrained := c.drainVersions[earlier]
+	start, isDrained := c.drainStarts[earlier]
 	if !isDrained {
 		return 0
 	}
-	for _, other := range c.drainVersions {
-		if other.IsAfter(version) && count < maxCount {
+	for _, other := range c.drainStarts {
+		if other.IsAfter(start) && count < maxCount {
 			count++
 		}
 	}
 	return count
 }
 
-// GetDrainStart returns the version since which all of members of pop have been drained.
-func (c *Config) GetDrainStart(pop *vasterlinev1.Pop, members ...*vasterlinev1.Member) (latest wire.ConfigVersion) {
+// GetDrainStart returns since when all of members of pop have been drained.
+func (c *Config) GetDrainStart(pop *vasterlinev1.Pop, members ...*vasterlinev1.Member) (latest DrainStart) {
 	for _, member := range members {
-		start := c.drainVersions[drain{pop: pop.Name}]
-		if own := c.drainVersions[drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)}]; !pop.Drained || member.Drained && start.IsAfter(own) {
+		start := c.drainStarts[drain{pop: pop.Name}]
+		if own := c.drainStarts[drain{pop: vasterlinev1.FormatNodeName(pop.Name, member.Index)}]; !pop.Drained || member.Drained && start.IsAfter(own) {
 			start = own
 		}
 		if start.IsAfter(latest) {

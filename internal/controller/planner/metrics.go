@@ -45,7 +45,7 @@ func newMetrics() *metrics {
 
 // isInService keeps a planned or drained PoP out of the gauges, on which alerts depend.
 func (s *Snapshot) isInService(index int) bool {
-	return s.PoPs[index].HasJoined() && !s.PoPs[index].Drained
+	return s.PoPs[index].HasJoined() && !s.PoPs[index].IsOutOfService()
 }
 
 // observeSnapshot removes the gauges if snapshot is nil.

@@ -71,7 +71,7 @@ func (s *Snapshot) GetPoPState(index int) vasterlinev1.PopStatus_State {
 func (s *Snapshot) isLastPoP(index int) bool {
 	peerCount := 0
 	for peer, pop := range s.PoPs {
-		if peer != index && pop.HasJoined() && !pop.GetDrained() {
+		if peer != index && pop.HasJoined() && !pop.IsOutOfService() {
 			if peerCount++; peerCount > 1 || !s.Topology.PoPs[peer].Headless {
 				return false
 			}

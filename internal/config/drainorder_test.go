@@ -1,0 +1,38 @@
+package config
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/feature"
+)
+
+func TestOverlappingDrainsGetAnOrder(t *testing.T) {
+	c := newTestClient(t)
+	c.reportSoftware(vasterlinev1.KindPop, feature.DescribePoP())
+	c.mustApply(putWithMember)
+	setDrained := func(target string, isDrained bool) {
+		c.mustApply(fmt.Sprintf(`operations {set_drained {%s drained: %t}}`, target, isDrained))
+	}
+	getOrders := func() []uint32 {
+		pop := c.machine.State().FindObject(vasterlinev1.KindPop, "iad").GetPop()
+		return []uint32{pop.FindMember(1).DrainOrder, pop.DrainOrder, pop.Ports[0].DrainOrder}
+	}
+	for _, target := range []string{`pop: "iad/1"`, `pop: "iad"`, `pop: "iad" provider: "a"`, `pop: "iad"`} {
+		setDrained(target, true)
+	}
+	assert.Equal(t, []uint32{0, 1, 2}, getOrders())
+	assert.EqualValues(t, 1, c.mustApply(putWithMember).UnchangedCount)
+	setDrained(`pop: "iad"`, false)
+	assert.Equal(t, []uint32{0, 0, 2}, getOrders())
+	setDrained(`pop: "iad"`, true)
+	assert.Equal(t, []uint32{0, 3, 2}, getOrders())
+
+	c.reportSoftware(vasterlinev1.KindPop, feature.DescribeBaseline())
+	setDrained(`pop: "iad"`, false)
+	setDrained(`pop: "iad"`, true)
+	assert.Equal(t, []uint32{0, 0, 2}, getOrders(), "an outdated PoP would refuse the field")
+}

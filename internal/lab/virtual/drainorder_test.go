@@ -1,0 +1,80 @@
+package virtual
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+)
+
+// singleCopy has no second copies, which would hide the use of something that is stopped.
+var singleCopy = trafficKind{0, 20 * time.Millisecond, 64}
+
+// restartNodesOfSites makes the edge of iad, and the PoP sin, forget in which order they saw the drains.
+func (b *backbone) restartNodesOfSites() []*flow {
+	b.sites[iad].stop()
+	b.startEdge(iad)
+	b.pops[sin].stop()
+	b.startPoP(sin)
+	time.Sleep(stableTime)
+	flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(sparse, sin, iad)}
+	time.Sleep(stableTime)
+	return flows
+}
+
+func TestNodesThatStartAfterTwoDrainsAvoidTheEarlierMember(t *testing.T) {
+	t.Parallel()
+	for earlier := range 2 {
+		runBackbone(t, backboneOptions{seed: 1, popCount: 4, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
+			b.pops[iad].declareMember(&v1.Member{})
+			for index, member := range b.pops[iad].object.GetMembers() {
+				member.Drained, member.DrainOrder = true, uint32(index^earlier)
+			}
+			b.putObjects(v1.NewObject(b.pops[iad].object))
+			flows := b.restartNodesOfSites()
+			require.True(b.t, b.getPoPStatus(iad).GetMembers()[earlier].GetDrain().GetSafeToStop())
+			b.assertNoLoss(observeFlows(flows, time.Second, b.members[iad][earlier].stop))
+		})
+	}
+}
+
+func TestLinksTakeThePortThatWasDrainedLast(t *testing.T) {
+	t.Parallel()
+	for offset := range 4 {
+		runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
+			for index, port := range b.pops[iad].object.GetPorts() {
+				port.Drained, port.DrainOrder = true, uint32((index+offset)%4)
+			}
+			b.putObjects(v1.NewObject(b.pops[iad].object))
+			b.restartNodesOfSites()
+			ports := b.getPoPStatus(iad).GetPorts()
+			last := slices.IndexFunc(b.pops[iad].object.GetPorts(), func(port *v1.Port) bool { return port.GetDrainOrder() == 3 })
+			for index, port := range ports {
+				assert.Equal(b.t, index != last, port.GetDrain().GetSafeToStop(), "port %d, and the last drain is of %d", index, last)
+			}
+		})
+	}
+}
+
+func TestPoPWhoseMembersAreAllDrainedYieldsToALaterDrain(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 4, memberCounts: map[string]int{"sjc": 2}}, func(b *backbone) {
+		require.Equal(b.t, sjc, b.network.topology.Sites[iad].SecondaryPoP)
+		flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(sparse, sin, iad)}
+		for index, process := range b.members[sjc] {
+			b.setMemberDrained(process, true)
+			time.Sleep(drainTimeout)
+			require.True(b.t, b.getPoPStatus(sjc).GetMembers()[index].GetDrain().GetSafeToStop())
+		}
+		b.setDrained(iad, true)
+		assert.False(b.t, b.waitUntilSafeToStop(iad))
+		b.assertNoLoss(observeFlows(flows, time.Second, func() {
+			b.members[sjc][0].stop()
+			b.members[sjc][1].stop()
+		}))
+	})
+}
