@@ -117,9 +117,9 @@ func rejectsOnlyAttempt(err error) bool {
 // outcome takes precedence over later refusals, because that attempt may still be applied.
 func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done bool, err error)) error {
 	var result error
-	untrustedCount := 0
+	untrustedCount, refusalCount := 0, 0
 	for {
-		failoverCount := p.failoverCount.Load()
+		failoverCount, startTime := p.failoverCount.Load(), time.Now()
 		done, err := attempt()
 		if done {
 			return err
@@ -135,6 +135,13 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 		}
 		if p.disableRetries || untrustedCount == len(p.addresses) {
 			return result
+		}
+		if connect.IsWireError(err) && Classify(err) == Refused {
+			// An attempt that the deadline interrupts would turn a lasting refusal into an unknown outcome.
+			deadline, hasDeadline := ctx.Deadline()
+			if refusalCount++; refusalCount > len(p.addresses) && hasDeadline && time.Until(deadline) < 3*time.Since(startTime)/2+retryInterval {
+				return result
+			}
 		}
 		if ctxtime.Sleep(ctx, retryInterval) != nil {
 			return result

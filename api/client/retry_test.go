@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/pki"
 )
@@ -64,4 +65,18 @@ func TestAddressesOfADeadReplicaCostOneDelay(t *testing.T) {
 	_, err = client.Apply(t.Context())
 	require.NoError(t, err)
 	assert.Less(t, time.Since(start), connectTimeout)
+}
+
+func TestSlowRefusalsEndAsARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := (&endpointPool{addresses: []string{"replica"}}).wrapWithRetries(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+			if err := ctxtime.Sleep(ctx, 2*time.Second); err != nil {
+				return nil, connect.NewError(connect.CodeDeadlineExceeded, err)
+			}
+			return nil, connect.NewWireError(connect.CodeUnavailable, errors.New("too few voters"))
+		})
+		_, err := call(t.Context(), connect.NewRequest(&vasterlinev1.RemoveReplicaRequest{}))
+		require.ErrorContains(t, err, "too few voters")
+		assert.Equal(t, Refused, Classify(err))
+	})
 }
