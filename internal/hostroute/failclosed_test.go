@@ -213,3 +213,12 @@ func TestManyIPv6PrefixesNeedFewRules(t *testing.T) {
 		})
 	}
 }
+
+func TestWideLANRouteOfAHubHidesNoConnectedSubnet(t *testing.T) {
+	config := newConfig("10.1.0.0/16")
+	config.SitePrefixes = append(config.SitePrefixes, parsePrefixes("0.0.0.0/0")...)
+	config.LANRoutes = []nodeconfig.LANRoute{newLANRoute("172.16.0.0/12", "10.2.0.2")}
+	h := newTestHost(t, config, startNetwork, addDevice, "ip address add 172.20.0.1/24 dev guest")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"172.20.0.9" + fromOverlay: "guest", "172.21.0.9" + fromOverlay: "lan"})
+}

@@ -172,10 +172,13 @@ func (p *planner) planRoutes(prefix netip.Prefix) {
 		table = hubTable
 	}
 	// The routes below would hide a wider one of lan_routes.
-	if gateway, hasGateway := p.gatewayRoutes.LookupPrefix(prefix); hasGateway && table == tenantTable &&
-		(isLocal || gateway.prefix.Bits() >= cover.Bits()) && (!isLAN || main.Bits() <= gateway.prefix.Bits()) {
+	gateway, hasGateway := p.gatewayRoutes.LookupPrefix(prefix)
+	hasLongerLANRoute := isLAN && main.Bits() > gateway.prefix.Bits()
+	if hasGateway && table == tenantTable && (isLocal || gateway.prefix.Bits() >= cover.Bits()) && !hasLongerLANRoute {
 		gateway.prefix = prefix
 		p.routes[gateway] = true
+	} else if hasGateway && table == hubTable && hasLongerLANRoute { // The gateway's route is in the earlier table.
+		p.addThrowRoutes(tenantTable, prefix)
 	}
 	switch {
 	case !isCovered:
