@@ -8,8 +8,22 @@
 - **Cost:** if the active edge loses power just then, the takeover waits for the PoPs to notice, as without an election.
 - **Tests:** `TestTentativelyElectedEdgeReplacesOnlyAFailedOne`, `TestAddressAfterNewCarrierIsTentative`.
 
+## A LAN that fails without a loss of carrier
+
+Both hosts see the same whichever is cut off, so preferring the incumbent only moves the outage. The LAN's own packets are the witness: while both
+edges hold the address, one that has forwarded nothing from another host for 2 s, and was elected longer ago than that, reports a weaker role.
+The other then claims the site back. Inbound traffic is lost for those 2 s. If VRRP is blocked and LAN hosts use both edges sparsely, the active
+edge can change about once a second.
+
+Tests: `TestStandbyThatIsSilentlyCutFromItsLANStaysInactive`, `TestEdgeThatIsSilentlyCutFromItsLANStaysReplaced`.
+
+## An unready edge without a virtual address
+
+An independent model tester found that such an edge stayed active after it had lost the gateway of its LAN. Its role ignored the routing
+errors that make it unready. It is now unelected meanwhile (`TestEdgeWithAHostFaultHandsOverWithoutAnElection`).
+
 ## Open
 
-A standby whose LAN fails without a loss of carrier still takes over, until its LAN returns (`TestStandbyThatIsSilentlyCutFromItsLANStaysInactive`,
-marked as expected to fail). Both hosts see the same when the active one is cut off, so preferring the incumbent only moves the outage. A fix
-needs a third host on the LAN as a witness, which was not attempted.
+The standby keeps the site until some LAN host sends a packet to another site, and if both edges masquerade the LAN
+(`TestStandbyThatIsSilentlyCutFromAnIdleLANStaysInactive`, marked as expected to fail). Taking turns while both hear nothing was rejected
+on paper: it would drop half of a one-way inbound flow after a correct takeover. A fix needs active probes of a configured LAN host.

@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/ctxtime"
 	"vasterline.dev/vasterline/internal/edge"
 	"vasterline.dev/vasterline/internal/feature"
 	"vasterline.dev/vasterline/internal/hostroute"
@@ -145,9 +147,9 @@ func RunEdge(ctx context.Context, config *nodeconfig.Edge, logOutput io.Writer) 
 		}
 		p.registry.MustRegister(forwarder)
 		routed := routedEdge{forwarder, reconciler, watcher}
-		followElection := func(context.Context) {}
+		followElection := routed.followRoutingError
 		if config.VirtualAddress.IsValid() {
-			if followElection, err = hostroute.WatchAddress(config.TUN.NetworkNamespace, config.TUN.Name, config.VirtualAddress, forwarder.SetElection); err != nil {
+			if followElection, err = hostroute.WatchAddress(config.TUN.NetworkNamespace, config.TUN.Name, config.VirtualAddress, routed.applyAddressState); err != nil {
 				return err
 			}
 		}
@@ -184,6 +186,19 @@ func (e routedEdge) getRoutingError() error {
 }
 
 func (e routedEdge) IsReady() bool { return e.Node.IsReady() && e.getRoutingError() == nil }
+
+func (e routedEdge) applyAddressState(state hostroute.AddressState) {
+	e.SetHostAddresses(state.HostAddresses)
+	e.SetElection(state.IsPresent, state.IsTentative)
+}
+
+// followRoutingError does for an edge without a virtual address what the health check of keepalived does for others.
+func (e routedEdge) followRoutingError(ctx context.Context) {
+	const interval = 250 * time.Millisecond
+	for ctxtime.Sleep(ctx, interval) == nil {
+		e.SetHostFault(e.getRoutingError() != nil)
+	}
+}
 
 func listUplinks(config *nodeconfig.Edge) (uplinks []edge.Uplink) {
 	if len(config.Uplinks) == 0 {

@@ -70,6 +70,7 @@ type Node struct {
 	secondMember    atomic.Pointer[popLink]
 	treatments      treatmentTable
 	role            roleState
+	lan             lanActivity
 	assignmentError atomic.Pointer[error]
 	sitePrefixes    atomic.Pointer[bart.Table[bool]]
 	// isStranded means that only former PoPs are left, to which other sites no longer send.

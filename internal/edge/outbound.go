@@ -71,6 +71,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		s.node.sendTooBig(packet)
 		return drop.TooBig
 	}
+	s.node.lan.recordPacket(s.Now(), s.flow.Source)
 	s.correctICMPSource(packet)
 	hint, pin := s.node.treatments.findHint(s.Now(), s.node.site, &s.flow)
 	s.sendCopies(active, hint, pin, wire.Packet{Data: packet})

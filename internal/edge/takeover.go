@@ -28,14 +28,15 @@ const (
 type roleState struct {
 	isElected, isStopping  atomic.Bool
 	isActive, hasSuccessor atomic.Bool
-	isTentative            atomic.Bool
+	isTentative, isFaulty  atomic.Bool
 	quarantineEndsAt       atomic.Int64
 }
 
 // takeover is the receiver's state of the claims.
 type takeover struct {
-	role  wire.EdgeRole
-	claim wire.EdgeClaim
+	// role is hostRole after adjustRole.
+	role, hostRole wire.EdgeRole
+	claim          wire.EdgeClaim
 	// isNewlyElected wins against an edge that was elected earlier, and may have lost power since.
 	isNewlyElected      bool
 	claimedAt, updateAt time.Duration
@@ -50,6 +51,13 @@ func (n *Node) SetElection(isElected, isTentative bool) {
 	n.role.isTentative.Store(isTentative)
 	n.role.isElected.Store(isElected)
 	n.conn.Wake()
+}
+
+// SetHostFault says whether the host cannot reach its LAN. Without Options.HasElection, the other edge then takes over.
+func (n *Node) SetHostFault(isFaulty bool) {
+	if n.role.isFaulty.Swap(isFaulty) != isFaulty {
+		n.conn.Wake()
+	}
 }
 
 // IsActive reports whether the PoPs are asked to deliver the site's packets to this edge.
@@ -80,6 +88,8 @@ func (n *Node) getRole() wire.EdgeRole {
 	switch {
 	case n.role.isStopping.Load():
 		return wire.EdgeStopping
+	case !n.options.HasElection && (n.role.isFaulty.Load() || n.isStranded.Load()):
+		return wire.EdgeUnelected
 	case !n.options.HasElection:
 		return wire.EdgeAvailable
 	case n.role.isElected.Load():
@@ -93,13 +103,16 @@ func (p *popLink) hasCurrentView() bool { return p.statusAt != 0 && p.workingUpl
 // updateTakeover returns when to call it again. A change of a link or of a PoP's view must reset updateAt.
 func (r *receiver) updateTakeover() time.Duration {
 	state := &r.takeover
-	if role := r.node.getRole(); role != state.role {
-		state.role, state.isNewlyElected = role, role == wire.EdgeElected && !r.node.role.isTentative.Load()
+	if role := r.node.getRole(); role != state.hostRole {
+		if state.hostRole, state.isNewlyElected = role, role == wire.EdgeElected && !r.node.role.isTentative.Load(); state.isNewlyElected {
+			r.node.lan.seenAt.Store(int64(r.Now()))
+		}
 	} else if r.Now() < state.updateAt {
 		return state.updateAt
 	}
 	state.updateAt = link.Never
 	view, hasView := r.mergeViews()
+	state.role = r.adjustRole(state.hostRole, view.OtherRole)
 	isActive := hasView && r.updateClaim(view)
 	if r.node.role.isActive.Swap(isActive) != isActive && view.HasTwoEdges {
 		r.node.options.Logger.Info("the site's active edge changed", "is_this_edge", isActive)
@@ -152,7 +165,7 @@ func (r *receiver) updateClaim(view wire.EdgeView) (isActive bool) {
 	case state.role < view.OtherRole || state.role == view.OtherRole && view.Claim != 0:
 		return false
 	case r.Now() < state.claimedAt+minClaimInterval:
-		state.updateAt = state.claimedAt + minClaimInterval
+		state.updateAt = min(state.updateAt, state.claimedAt+minClaimInterval)
 		return false
 	}
 	state.claim, state.claimedAt = view.Claim.Supersede(view.Index), r.Now()

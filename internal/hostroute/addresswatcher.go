@@ -40,13 +40,20 @@ func (c carrierTimes) recordEvents(events []syscall.NetlinkMessage) {
 	}
 }
 
+// AddressState is what WatchAddress reports.
+type AddressState struct {
+	IsPresent bool
+	// IsTentative means that the address was there at the start, or its link has just gained its carrier. Under spanning
+	// tree, the switch's port then forwards nothing yet.
+	IsTentative bool
+	// HostAddresses are those of all interfaces.
+	HostAddresses []netip.Addr
+}
+
 // WatchAddress returns a task that tells report whether the host has address, at its start and after each
 // change. It ignores the TUN device deviceName, which may have borrowed the address. It is apart from the
 // Reconciler, because a takeover must not wait for a pass over thousands of routes.
-//
-// isTentative means that the address was there at the start, or its link has just gained its carrier. Under spanning
-// tree, the switch's port then forwards nothing yet.
-func WatchAddress(namespacePath, deviceName string, address netip.Addr, report func(isPresent, isTentative bool)) (func(context.Context), error) {
+func WatchAddress(namespacePath, deviceName string, address netip.Addr, report func(AddressState)) (func(context.Context), error) {
 	carriers := carrierTimes{}
 	var handle *netlink.Handle
 	var events *nl.NetlinkSocket
@@ -86,7 +93,12 @@ func WatchAddress(namespacePath, deviceName string, address netip.Addr, report f
 				continue
 			}
 			index := slices.IndexFunc(addresses, isWatched)
-			report(index >= 0, index >= 0 && (isFirst || time.Since(carriers[addresses[index].LinkIndex]) < maxElectionDelay))
+			state := AddressState{IsPresent: index >= 0, IsTentative: index >= 0 && (isFirst || time.Since(carriers[addresses[index].LinkIndex]) < maxElectionDelay)}
+			for _, listed := range addresses {
+				parsed, _ := netip.AddrFromSlice(listed.IP)
+				state.HostAddresses = append(state.HostAddresses, parsed.Unmap())
+			}
+			report(state)
 			isFirst = false
 			received, _, err := events.Receive()
 			if err != nil && !errors.Is(err, unix.ENOBUFS) {

@@ -2,20 +2,23 @@ package hostroute
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 func TestAddressAfterNewCarrierIsTentative(t *testing.T) {
 	h := newTestHost(t, newConfig(""), startNetwork)
 	var isPresent, hasReport, wasTentative atomic.Bool
-	watch, err := WatchAddress(h.path, device, netip.MustParseAddr("10.2.0.254"), func(hasAddress, isTentative bool) {
-		wasTentative.Store(isTentative || wasTentative.Load())
-		isPresent.Store(hasAddress)
+	watch, err := WatchAddress(h.path, device, netip.MustParseAddr("10.2.0.254"), func(state AddressState) {
+		assert.Equal(t, state.IsPresent, slices.Contains(state.HostAddresses, netip.MustParseAddr("10.2.0.254")))
+		wasTentative.Store(state.IsTentative || wasTentative.Load())
+		isPresent.Store(state.IsPresent)
 		hasReport.Store(true)
 	})
 	require.NoError(t, err)

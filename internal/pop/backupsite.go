@@ -9,6 +9,7 @@ import (
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -31,6 +32,30 @@ func changesBackupSites(previous *policy.Table, update *vasterlinev1.ConfigUpdat
 		before := previous.Site(wire.SiteID(object.GetSite().GetId()))
 		return len(object.GetSite().GetBackupPrefixes()) > 0 || before != nil && len(before.BackupPrefixes) > 0
 	})
+}
+
+// edgeTakeoverTimeout covers the detection of a failed edge, the claim of the other one, and a retry of that.
+const edgeTakeoverTimeout = 3 * time.Second
+
+// awaitsOtherEdge reports whether site has a backup, and an edge that is about to replace its active one. site may be nil.
+func (w *worker) awaitsOtherEdge(site *attachedSite) bool {
+	if site == nil || !site.hasEdge() {
+		return false
+	}
+	active, configured := site.edges.active.Load(), w.node.snapshot.Load().policy
+	if site.edges.byIndex[1-active.index].Load().getRole() == wire.EdgeAbsent || configured.Site(site.id) == nil || !configured.HasBackup(configured.Site(site.id)) {
+		return false
+	}
+	return slices.ContainsFunc(active.ListPeers(), func(peer *mesh.Peer) bool { return w.Now()-peer.GetLastHeardTime() < edgeTakeoverTimeout })
+}
+
+// gradeOwnAccess reports a takeover between two edges as a doubt, which moves no connection to a backup site.
+func (w *worker) gradeOwnAccess(site *attachedSite) failover.Grade {
+	grade := site.getGrade()
+	if grade.Fault == health.ReportedDown && w.awaitsOtherEdge(site) {
+		return failover.Grade{Fault: health.NoFault, Doubt: health.Unresponsive}
+	}
+	return grade
 }
 
 // hasFailed is true for a fault and for the zero value, but not for a doubt: a stall must not move a

@@ -96,6 +96,9 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 		n.compileTopology(&next)
 	}
 	n.snapshot.Store(&next)
+	if update.GetFull() || len(update.GetDeleted()) > 0 {
+		n.returnSubscribers.removeDeletedSites(table)
+	}
 
 	if hasNewTopology {
 		n.refreshBackbone()

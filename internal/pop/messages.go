@@ -41,6 +41,9 @@ func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
 		// The ingress may learn of a move before this PoP does, which cannot yet tell a stale session.
 		if site := w.config.policy.Site(probe.Site); site != nil && slices.Contains(w.findSiteMove(site).candidates, w.node.id) {
 			reply.SiteReason = w.getSiteReason(probe.Site, w.node.sites.find(probe.Site))
+			if reply.SiteReason < health.Unresponsive && w.config.policy.HasBackup(site) {
+				w.node.returnSubscribers.addMember(site.ID, header.Ingress())
+			}
 		}
 	}
 	if probe.Retry {

@@ -81,9 +81,10 @@ type Node struct {
 	isIsolated atomic.Bool
 
 	// siblings has no link to the node itself.
-	siblings     neighbor
-	self         self
-	siblingSites siblingSites
+	siblings          neighbor
+	self              self
+	siblingSites      siblingSites
+	returnSubscribers returnSubscribers
 
 	hasStuckWorker atomic.Bool
 	tenantUsages   [tenantUsageCount]scheduler.TenantUsage

@@ -58,7 +58,7 @@ func (n *Node) needsSibling(site *attachedSite) bool {
 // gradeAccess grades the way from this member to the site id, which is attached or nil.
 func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Grade {
 	if !w.node.needsSibling(attached) {
-		return attached.getGrade()
+		return w.gradeOwnAccess(attached)
 	}
 	if w.isNoticeDue(noticeSiteQuery, 0, uint32(id)) {
 		for sibling := range w.node.siblings.allLinks {
@@ -68,7 +68,7 @@ func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Gr
 	if found := w.node.findSiblingSite(id); found.sibling != nil {
 		return found.grade
 	}
-	return attached.getGrade()
+	return w.gradeOwnAccess(attached)
 }
 
 // answerSiteQuery probes a link that only looks healthy, and leaves the reply to the next query.

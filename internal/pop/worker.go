@@ -118,9 +118,10 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 		site.rankUplinks()
 		w.announceRoles(site)
 		w.node.tracker.AdvanceGeneration()
-		if site.getState() == health.Down {
+		if site.getState() == health.Down && !w.awaitsOtherEdge(site) {
 			w.announceSiteFailure(site)
 		}
+		w.announceSiteReturn(site)
 	}
 	if changed, ok := peer.Owner.(*memberLink); ok {
 		changed.pop.checkMembers(changed.pop.members.SetState(changed.index, member.GradeLink(peer.Selection())))

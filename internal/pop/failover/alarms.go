@@ -34,6 +34,16 @@ type alarms struct {
 func (t *Tracker) HandleNotice(now time.Duration, sender wire.PoPID, notice wire.Notice) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if notice.Site != 0 && notice.Reason == health.NoFault {
+		// The site has returned. Its grade is stale until a later probe confirms that, because notices can be reordered.
+		if site := t.findSiteTarget(siteKey{notice.Site, sender}); site != nil {
+			site.evidenceAt.Store(0)
+			site.loweredAt.Store(int64(now))
+			site.neededAt.Store(int64(now))
+			t.startProbing(now, site)
+		}
+		return
+	}
 	if notice.Site != 0 {
 		site := t.getSiteTarget(now, siteKey{notice.Site, sender})
 		if site.evidenceAt.Store(int64(now)); t.lowerGrade(now, site, convertReason(notice.Reason)) {

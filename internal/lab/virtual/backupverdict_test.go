@@ -1,0 +1,59 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+)
+
+func TestBackupSiteGetsNothingDuringATakeoverBetweenEdges(t *testing.T) {
+	for _, kind := range []trafficKind{voice, large} {
+		for memberCount := 1; memberCount <= 2; memberCount++ {
+			t.Run(fmt.Sprintf("DSCP %d with %d members", kind.dscp, memberCount), func(t *testing.T) {
+				t.Parallel()
+				runBackbone(t, backboneOptions{seed: 193, popCount: 4, uplinkCount: 2, memberCounts: map[string]int{"iad": memberCount}}, func(b *backbone) {
+					b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+					b.putObjects(v1.NewObject(b.sites[sin].object))
+					p := b.startTwoEdges(false)
+					time.AfterFunc(time.Second, p.hosts[0].stop)
+					arrivals := b.measureDeliveries(kind, lhr, 4*time.Second)
+					assert.Empty(b.t, arrivals[sin])
+					assert.Greater(b.t, len(arrivals[iad]), int(2*time.Second/kind.interval))
+
+					p.startHost(0)
+					b.measureDeliveries(kind, lhr, stableTime)
+					p.hosts[0].stop()
+					p.hosts[1].stop()
+					if arrivals = b.measureDeliveries(kind, lhr, 2*time.Second); assert.NotEmpty(b.t, arrivals[sin]) {
+						assert.LessOrEqual(b.t, arrivals[sin][0], 1500*time.Millisecond, "takeover after both edges have failed")
+					}
+				})
+			})
+		}
+	}
+}
+
+// An idle ingress probes a failed site about once a second. The rounds meet that interval in different phases.
+func TestIdleIngressLearnsAtOnceThatTheOwnerHasReturned(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 194, popCount: 5}, func(b *backbone) {
+		b.assignSitePoPs([][]int{{iad, sjc}, {lhr}})
+		b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+		b.putObjects(v1.NewObject(b.sites[sin].object))
+		for round := range time.Duration(4) {
+			b.sites[iad].stop()
+			b.assertSingleRecipients(b.recordRecipients(large, 2*time.Second, false), sin, 10)
+			time.Sleep(7*time.Second + round*300*time.Millisecond)
+			for b.startEdge(iad); !b.sites[iad].node.IsReady(); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(100 * time.Millisecond)
+			assert.Equal(b.t, [][]int{{iad}}, b.recordRecipients(large, large.interval, false), "round %d", round)
+			time.Sleep(stableTime)
+		}
+	})
+}
