@@ -5,16 +5,13 @@
 
 **Cause.** A later fragment has no ports, and took the first class rule that might match.
 
-**Fix.** Each worker caches 1,024 first fragments, and a later fragment takes their protocol and ports. After a miss, a fragment
-whose rule depends on ports travels as `default`.
+**Fix.** The ingress caches 1,024 first fragments per site, and a later fragment takes their protocol and ports. After a miss, it is held for its
+first fragment if a deny rule may match, and otherwise travels as `default` if its class depends on ports.
 
-**Still open.** A later fragment of a denied datagram arrives if the PoP has not seen the first, and a rule might allow it. The
-destination cannot reassemble it.
+**Earlier attempt.** A cache per worker, without holding, still delivered a later fragment that overtook the first. Dropping after a miss would
+lose allowed datagrams that are reordered, or whose entry another tenant has evicted.
 
-**Alternatives.** Dropping after a miss would lose allowed datagrams whose fragments are reordered, or whose entry another tenant
-has evicted. Closing the case needs a buffer for early fragments, which was not attempted.
+**Cost.** 72 KiB per worker and per site that sends fragments, and up to 64 held packets per site. Under a policy with such a deny rule, a datagram
+whose fragments enter at different PoPs is lost.
 
-**Cost.** 72 KiB per worker.
-
-**Test.** `TestLaterFragmentTakesNoClassOfAnUnrelatedRule`, and `TestLaterFragmentsFollowTheRuleOfTheirDatagram`, which also shows
-the open case.
+**Test.** `TestLaterFragmentTakesNoClassOfAnUnrelatedRule`, `TestLaterFragmentsFollowTheRuleOfTheirDatagram`.

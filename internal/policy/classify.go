@@ -61,6 +61,17 @@ func (t *Table) Classify(sourceID wire.SiteID, flow *ippacket.Flow) Decision {
 	return t.applyRules(tenant, source, destination, flow)
 }
 
+// MayDeny reports whether a later fragment that Classify forwards could belong to a denied datagram.
+func (t *Table) MayDeny(sourceID wire.SiteID, flow *ippacket.Flow) bool {
+	decision := t.Classify(sourceID, flow)
+	if decision.Verdict != Forward {
+		return false
+	}
+	query := ruleQuery{flow: flow, source: sourceID, destination: decision.Destination.ID, assumeDenyMatches: true}
+	rule := query.findRule(t.tenants.get(decision.Destination.Tenant).rules, t.sharedRules)
+	return rule != nil && rule.class == denyClass
+}
+
 // FindBackup returns the site that may get a packet instead of the Destination to which Classify forwards
 // it, or nil. The rules must allow the packet to both sites, so a failure opens no way around a deny rule.
 func (t *Table) FindBackup(sourceID wire.SiteID, flow *ippacket.Flow) *Site {

@@ -65,16 +65,36 @@ func (w *worker) handleSitePacket(source *attachedSite, peer *mesh.Peer, value [
 	if (w.config.isDrained || !w.node.isReadyAt(w.Now())) && w.isNoticeDue(noticeStatus, uint32(source.id), 0) {
 		w.repeatAccessStatus(source)
 	}
-	packet, reason := w.classifyPacket(source, record.Data)
+	return w.handleIngressPacket(source, &ingressPacket{AccessPacket: record})
+}
+
+// handleIngressPacket is the part of the ingress that edges and WireGuard routers share.
+func (w *worker) handleIngressPacket(source *attachedSite, received *ingressPacket) drop.Reason {
+	if w.node.isCatchingUp(w.Now()) {
+		return drop.CatchingUp
+	}
+	if !ippacket.Parse(received.Data, &w.flow) {
+		return drop.MalformedPacket
+	}
+	if w.flow.Fragment != ippacket.Unfragmented {
+		return w.handleFragment(source, received)
+	}
+	return w.handleParsedPacket(source, received)
+}
+
+// handleParsedPacket requires w.flow to be that of received.
+func (w *worker) handleParsedPacket(source *attachedSite, received *ingressPacket) drop.Reason {
+	packet, reason := w.classifyPacket(source, received.Data)
 	if reason != drop.None {
 		return reason
 	}
-	packet.Tag = record.Tag
-	return w.forwardPacket(source, &packet, record.Treatment)
+	if packet.Tag = received.Tag; received.isFromRouter {
+		return w.forwardPacket(source, &packet, getTreatment(packet.class.Service, packet.class.Copies))
+	}
+	return w.forwardPacket(source, &packet, received.Treatment)
 }
 
-// forwardPacket is the part of the ingress that edges and WireGuard routers share. received is
-// the treatment that the site has given the packet.
+// forwardPacket takes in received the treatment that the site has given the packet.
 func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, received wire.Treatment) drop.Reason {
 	treatment := getTreatment(packet.class.Service, packet.class.Copies)
 	source.recordPacket(w.Now())
@@ -130,12 +150,6 @@ func (w *worker) countSentPacket(packet *classifiedPacket, received wire.Treatme
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {
-	if w.node.isCatchingUp(w.Now()) {
-		return classifiedPacket{}, drop.CatchingUp
-	}
-	if !ippacket.Parse(data, &w.flow) {
-		return classifiedPacket{}, drop.MalformedPacket
-	}
 	label := w.flow.Label(source.id)
 	switch decision, entry := w.classifyFlow(source.id, label); decision.Verdict {
 	case policy.Forward:

@@ -104,11 +104,7 @@ func (w *worker) handleRouterPacket(source *attachedSite, data []byte) drop.Reas
 		w.sendICMPError(source, data, ippacket.TooBig(wireguard.MTU))
 		return drop.TooBig
 	}
-	packet, reason := w.classifyPacket(source, data)
-	if reason != drop.None {
-		return reason
-	}
-	return w.forwardPacket(source, &packet, getTreatment(packet.class.Service, packet.class.Copies))
+	return w.handleIngressPacket(source, &ingressPacket{wire.AccessPacket{Packet: wire.Packet{Data: data}}, true})
 }
 
 // sendRouterPacket treats a packet over the tunnel's MTU as an IP router does.

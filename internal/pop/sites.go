@@ -32,6 +32,8 @@ type attachedSite struct {
 	rates       atomic.Pointer[siteRates]
 	// ingresses is a bitmap of the PoPs that have sent to the site since its link last failed, by ID modulo 128.
 	ingresses [2]atomic.Uint64
+	// fragments is nil until the site sends one.
+	fragments atomic.Pointer[siteFragments]
 }
 
 // getState returns the state of the access link. s may be nil.

@@ -9,7 +9,6 @@ import (
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func TestSiteUpdatesDoNotRaiseContractedRate(t *testing.T) {
@@ -48,8 +47,8 @@ func TestLaterFragmentsFollowTheRuleOfTheirDatagram(t *testing.T) {
 		assert.Equal(b.t, 2, countDelivered(2049, 1, 0, 1))
 		assert.Equal(b.t, 2, countDelivered(2049, 2, 1, 0), "reordered")
 		assert.Zero(b.t, countDelivered(23, 3, 0, 1))
-		deliveredCount := countDelivered(23, 4, 1, 0)
-		assert.Less(b.t, deliveredCount, 2, "a denied datagram must not be reassembled")
-		knownbug.ExpectFailure(b.t, "journal/bug-later-fragments.md", knownbug.Deterministic, func(t require.TestingT) { assert.Zero(t, deliveredCount) })
+		assert.Zero(b.t, countDelivered(23, 4, 1, 0), "reordered")
+		assert.Zero(b.t, countDelivered(2049, 5, 1), "without its first fragment")
+		assert.Equal(b.t, 2, countDelivered(2049, 6, 1, 0), "behind a held fragment")
 	})
 }
