@@ -9,5 +9,6 @@
   one if any of its later PoPs has several members.
 - **Rejected:** duplicating the start of every flow, which doubles short flows. Sending the rules to the edge, which holds no policy.
 - **Cost:** a wrong guess doubles a flow on the access link for one round trip. A single route carries two-copy traffic twice.
-- **Limit:** under a rule without a `dscp` selector, or with one that includes 0, the first round trip to each address has one copy on the access link.
+- **Open:** under a rule without a `dscp` selector, or with one that includes 0, the first round trip to each address has one copy on the access link
+  (`TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing`, marked as expected to fail).
 - **Tests:** `TestNewTwoCopyFlowsLoseNothing`, `TestTwoCopiesOnOneRouteSurviveAnEgressMember`.

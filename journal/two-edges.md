@@ -38,7 +38,7 @@ up 1 s after it hears of the claim, and the new one takes it 3 s after that is c
 
 The cost: the egress passes both copies of a divergent packet to a site with two edges, where it passed one if they met there. A search for detours makes several
 copies with number 1. If one of those, and only it, went to the old edge, the packet would be repeated. That needs a cable cut in the instant of a handover, with
-copy 0 arriving all the same. No test produced it.
+copy 0 arriving all the same. That was [fixed later](bug-third-copy-at-two-edges.md).
 
 ## What went wrong
 
