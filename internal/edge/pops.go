@@ -33,7 +33,7 @@ type popLink struct {
 	config      mesh.PeerConfig
 	isDrained   bool
 	isReady     atomic.Bool
-	// drainedAt is when the edge learned of the drain, or 0.
+	// drainedAt is when the edge learned of the drain, or 0. It ranks drains without an order.
 	drainedAt time.Duration
 	// isSplit is the last wire.AccessStatus.IsSplit.
 	isSplit atomic.Bool
@@ -88,7 +88,8 @@ func (p *popLink) computeScore() int {
 
 // outranks prefers the later of two drains, because the earlier one may have been reported as safe to stop.
 func (p *popLink) outranks(other *popLink) bool {
-	return cmp.Or(cmp.Compare(p.computeScore(), other.computeScore()), cmp.Compare(p.drainedAt, other.drainedAt)) > 0
+	return cmp.Or(cmp.Compare(p.computeScore(), other.computeScore()),
+		cmp.Compare(p.endpoint.GetDrainOrder(), other.endpoint.GetDrainOrder()), cmp.Compare(p.drainedAt, other.drainedAt)) > 0
 }
 
 // confirmSwitch returns the active PoP while its link is healthy and best has not just answered. A

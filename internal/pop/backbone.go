@@ -43,6 +43,9 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 			changed.isReachable, changed.link.RoundTrip = true, min(changed.link.RoundTrip, path.RoundTrip)
 		}
 	}
+	if wasReachable && !changed.isReachable {
+		changed.lostAt = n.mesh.Now()
+	}
 	if pathStates != changed.pathStates {
 		changed.pathStates = pathStates
 		n.reporter.signalChange()
@@ -69,6 +72,14 @@ func (n *Node) hasLostNearest() bool {
 	return !slices.ContainsFunc(n.heartbeats.nearest, func(peer *neighbor) bool { return peer.link.IsWorking() })
 }
 
+// mayBeStopped reports whether candidate is drained and unreachable, unless it was lost together with an undrained one of neighbors.
+func (s *snapshot) mayBeStopped(candidate *neighbor, neighbors []*neighbor) bool {
+	const maxDetectionSpread = 3 * time.Second
+	return !candidate.isReachable && s.isPoPDrained(candidate.id) && !slices.ContainsFunc(neighbors, func(other *neighbor) bool {
+		return !other.isReachable && !s.isPoPDrained(other.id) && candidate.lostAt != 0 && (other.lostAt-candidate.lostAt).Abs() < maxDetectionSpread
+	})
+}
+
 func (n *Node) refreshBackbone() {
 	n.backboneMutex.Lock()
 	defer n.backboneMutex.Unlock()
@@ -87,8 +98,7 @@ func (n *Node) refreshBackbone() {
 		status.reachable = status.reachable.Add(member.id)
 	}
 	status.peakCount = min(max(n.backbone.Load().peakCount, len(reachable)), len(neighbors))
-	// A drained PoP may be stopped.
-	expectedCount := len(slices.DeleteFunc(neighbors, func(other *neighbor) bool { return !other.isReachable && config.isPoPDrained(other.id) }))
+	expectedCount := len(slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return config.mayBeStopped(other, neighbors) }))
 	groupSize, backboneSize := 1+len(reachable), 1+min(status.peakCount, expectedCount)
 	readyDelay := settleDuration
 	switch len(reachable) {

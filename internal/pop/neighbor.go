@@ -31,7 +31,9 @@ type neighbor struct {
 	// These are guarded by Node.backboneMutex.
 	link        failover.Neighbor
 	isReachable bool
-	pathStates  pathStates
+	// lostAt is when isReachable last became false, or 0.
+	lostAt     time.Duration
+	pathStates pathStates
 }
 
 // memberLink is the link to one member of a neighbor, and the Owner of its peer. It lasts as long as that member's key.

@@ -25,6 +25,7 @@ const (
 type siteReporter struct {
 	sites   map[wire.SiteID]reportedSite
 	uplinks map[*mesh.Peer]*measuredUplink
+	missing map[uplinkKey]missingUplink
 }
 
 type reportedSite struct {
@@ -65,6 +66,7 @@ func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 	r := &n.reporter.sites
 	if r.sites == nil {
 		r.sites, r.uplinks = map[wire.SiteID]reportedSite{}, map[*mesh.Peer]*measuredUplink{}
+		r.missing = map[uplinkKey]missingUplink{}
 	}
 	report.ConnectedSites = n.listConnectedSites()
 	for site := range n.sites.all {
@@ -74,9 +76,12 @@ func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 			for _, peer := range edge.ListPeers() {
 				uplink := r.measureUplink(now, peer)
 				uplink.Edge, uplink.IsPreferred = uint32(edge.index), peer == site.getPeer()
-				row.Uplinks = append(row.Uplinks, uplink)
+				if count := edge.getUplinkCount(); count == 0 || uplink.Uplink < count { // The edge may have restarted with fewer.
+					row.Uplinks = append(row.Uplinks, uplink)
+				}
 			}
 		}
+		r.addMissingUplinks(now, site, n.snapshot.Load().policy.Site(site.id), row)
 		// The offset spreads the sites over the interval.
 		last, offset := r.sites[site.id], time.Duration(site.id)*siteReportInterval/61
 		isDue := (now+offset)/siteReportInterval != (last.reportedAt+offset)/siteReportInterval
@@ -86,6 +91,7 @@ func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 		}
 	}
 	maps.DeleteFunc(r.sites, func(id wire.SiteID, _ reportedSite) bool { return n.sites.find(id) == nil })
+	maps.DeleteFunc(r.missing, func(_ uplinkKey, missing missingUplink) bool { return missing.checkedAt != now })
 	maps.DeleteFunc(r.uplinks, func(_ *mesh.Peer, measured *measuredUplink) bool { return measured.reportedAt != now })
 }
 

@@ -102,6 +102,9 @@ func (w *worker) planTraceRoutes(t *trace, flow *ippacket.Flow, packet *classifi
 	if egress.hasFailed() {
 		egress, ok = w.selectBackupSite(packet, flow, egress, ok)
 	}
+	if source := w.node.sites.find(packet.source); source != nil && w.selectStandbyTreatment(source, egress, packet) == wire.TreatmentDiverted {
+		t.role = min(t.role, controlv1.TraceResult_AVOIDED)
+	}
 	if name := packet.destination.Name; name != t.DestinationSite {
 		t.UnreachableSite, t.DestinationSite = t.DestinationSite, name
 	}

@@ -38,6 +38,7 @@ const (
 	maxVersionSize                  = 64
 
 	edgeRoleBits, edgeRoleMask = 3, 7
+	uplinkCountMask            = 7
 	edgeIndexShift             = 2 * edgeRoleBits
 	twoEdgesFlag, outdatedFlag = 0x80, 0x80
 )
@@ -71,7 +72,9 @@ func parseEdgeView(value []byte) EdgeView {
 // EdgeStatus is the value of a RecordStatus from an edge.
 type EdgeStatus struct {
 	WorkingUplinks UplinkBitmap
-	Role           EdgeRole
+	// UplinkCount includes those that do not work. It is 0 from version 0.2.0.
+	UplinkCount uint8
+	Role        EdgeRole
 	// IsOutdated means that the edge does not understand its latest assignment.
 	IsOutdated bool
 	Claim      EdgeClaim
@@ -81,7 +84,7 @@ type EdgeStatus struct {
 
 // Append appends the encoding of s to buffer.
 func (s EdgeStatus) Append(buffer []byte) []byte {
-	flags := byte(s.Role)
+	flags := byte(s.Role) | s.UplinkCount<<edgeRoleBits
 	if s.IsOutdated {
 		flags |= outdatedFlag
 	}
@@ -100,6 +103,7 @@ func ParseEdgeStatus(value []byte) (EdgeStatus, bool) {
 	}
 	return EdgeStatus{
 		WorkingUplinks: UplinkBitmap(value[0]), Role: EdgeRole(value[1] & edgeRoleMask), IsOutdated: value[1]&outdatedFlag != 0,
-		Claim: EdgeClaim(binary.BigEndian.Uint32(value[2:])), Version: string(version[:versionSize]),
+		UplinkCount: min(value[1]>>edgeRoleBits&uplinkCountMask, MaxUplinks),
+		Claim:       EdgeClaim(binary.BigEndian.Uint32(value[2:])), Version: string(version[:versionSize]),
 	}, true
 }

@@ -90,18 +90,30 @@ func (t Tracer) traceAtIngress(ctx context.Context, state *config.State, site *v
 		})
 	}
 	requests.Wait()
-	var best *controlv1.TraceResult
 	var warnings []string
-	for index, result := range results {
-		if failures[index] != nil {
-			warnings = append(warnings, failures[index].Error())
-		} else if best == nil || result.IngressRole > best.IngressRole {
-			best = result
+	for index, failure := range failures {
+		if failure != nil {
+			warnings, results[index] = append(warnings, failure.Error()), nil
 		}
 	}
+	best := SelectIngressTrace(results)
 	if best == nil {
 		return nil, errors.Join(failures...)
 	}
 	best.Response.Warnings = warnings
 	return best.Response, nil
+}
+
+// SelectIngressTrace returns the result of the PoP that carries the flow, or nil. It skips nil elements. Between
+// two PoPs that a site avoids, its edge diverts a flow to the one that delivers it.
+func SelectIngressTrace(results []*controlv1.TraceResult) (best *controlv1.TraceResult) {
+	isDivertedTo := func(result *controlv1.TraceResult) bool {
+		return result.IngressRole == controlv1.TraceResult_AVOIDED && result.Response.GetOutcome() == vasterlinev1.TraceResponse_DELIVERED
+	}
+	for _, result := range results {
+		if result != nil && (best == nil || result.IngressRole > best.IngressRole || result.IngressRole == best.IngressRole && isDivertedTo(result) && !isDivertedTo(best)) {
+			best = result
+		}
+	}
+	return best
 }

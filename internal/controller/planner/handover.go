@@ -112,7 +112,7 @@ func (index popsByName) findPreferred(names []string) wire.PoPID {
 	if len(names) == 0 {
 		return 0
 	}
-	firstUndrained := slices.IndexFunc(names, func(name string) bool { return !index[name].GetDrained() })
+	firstUndrained := slices.IndexFunc(names, func(name string) bool { return !index[name].IsOutOfService() })
 	return wire.PoPID(index[names[max(firstUndrained, 0)]].GetId())
 }
 

@@ -26,6 +26,18 @@ func (b *backbone) restartNodesOfSites() []*flow {
 	return flows
 }
 
+func TestNodesThatStartAfterTwoDrainsAvoidTheEarlierPoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
+		secondary := b.pops[b.network.topology.Sites[iad].SecondaryPoP].object
+		secondary.Drained, secondary.DrainOrder, b.pops[iad].object.Drained = true, 1, true
+		b.putObjects(v1.NewObject(secondary), v1.NewObject(b.pops[iad].object))
+		flows := b.restartNodesOfSites()
+		require.True(b.t, b.waitUntilSafeToStop(iad))
+		b.assertNoLoss(observeFlows(flows, time.Second, b.pops[iad].stop))
+	})
+}
+
 func TestNodesThatStartAfterTwoDrainsAvoidTheEarlierMember(t *testing.T) {
 	t.Parallel()
 	for earlier := range 2 {
