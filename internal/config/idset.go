@@ -33,13 +33,22 @@ func (s idSet) containsID(id uint64) bool {
 	return boundCount%2 == 1
 }
 
-func (s idSet) subtractSet(other idSet) (difference idSet) {
+// combineSets returns the IDs for whose membership in s and other isIncluded returns true.
+func (s idSet) combineSets(other idSet, isIncluded func(isInSet, isInOther bool) bool) (result idSet) {
 	for _, bound := range slices.Sorted(slices.Values(slices.Concat(s, other))) {
-		if isOpen := len(difference)%2 == 1; isOpen != (s.containsID(bound) && !other.containsID(bound)) {
-			difference = append(difference, bound)
+		if isOpen := len(result)%2 == 1; isOpen != isIncluded(s.containsID(bound), other.containsID(bound)) {
+			result = append(result, bound)
 		}
 	}
-	return difference
+	return result
+}
+
+func (s idSet) subtractSet(other idSet) idSet {
+	return s.combineSets(other, func(isInSet, isInOther bool) bool { return isInSet && !isInOther })
+}
+
+func (s idSet) uniteSet(other idSet) idSet {
+	return s.combineSets(other, func(isInSet, isInOther bool) bool { return isInSet || isInOther })
 }
 
 func (s idSet) intersectSet(other idSet) idSet { return s.subtractSet(s.subtractSet(other)) }

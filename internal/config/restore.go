@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
@@ -19,8 +20,8 @@ import (
 // restoreActor is the actor of the audit entry that lists the adopted revocations.
 const restoreActor = "(restore)"
 
-// maxUntrackedRanges bounds what every published revision carries. The nodes of further ranges count as revoked.
-const maxUntrackedRanges = 256
+// maxLineageRanges keeps a lineage within revision.MaxLineageBytes. The other untracked ranges are sent beside it.
+const maxLineageRanges = 4
 
 // PrepareRestore returns the state with which a backup's state s starts a cluster. Any token may have been
 // deleted or used since the backup, so it has none, nor the results with which a join could be repeated.
@@ -29,7 +30,8 @@ func (s *State) PrepareRestore(isForced bool) *State {
 	next := s.clone()
 	next.tokens, next.results = btree.Map[string, *vasterlinev1.Token]{}, boundedLog[*statev1.Result]{}
 	next.pendingRestore = cmp.Or(s.pendingRestore, &statev1.PendingRestore{Revision: s.revision, LastNodeId: s.lastNodeID})
-	next.lastRestore = &statev1.Restore{IsForced: isForced, UntrackedNodeIdBounds: s.lastRestore.GetUntrackedNodeIdBounds()}
+	next.lastRestore = &statev1.Restore{IsForced: isForced, Backup: next.pendingRestore, LegacyRevision: s.lastRestore.GetLegacyRevision()}
+	next.setUntrackedNodeIDs(s.listUntrackedNodeIDs())
 	if isForced || len(s.ListPoPNodes()) == 0 {
 		next.pendingRestore = nil
 	}
@@ -50,68 +52,103 @@ func (s *State) StartGeneration(generation uint8, now time.Time, idOffset uint32
 	baseID := uint32(generation)<<generationIDShift + idOffset%(1<<(generationIDShift-1))
 	next.lastTenantID, next.lastSiteID = max(s.lastTenantID, baseID), max(s.lastSiteID, baseID)
 	next.lastNodeID = uint64(generation)<<generationNodeIDShift + uint64(idOffset%(1<<(generationNodeIDShift-1)))
-	next.lastRestore = &statev1.Restore{FirstRevision: next.revision, IsForced: s.lastRestore.GetIsForced()}
-	next.setUntrackedNodeIDs(newIDRange(0, next.lastNodeID).subtractSet(s.ListTrackedNodeIDBounds()))
+	next.setUntrackedNodeIDs(s.listUntrackedNodeIDs().uniteSet(newIDRange(s.lastNodeID, next.lastNodeID)))
+	next.lastRestore.FirstRevision = next.revision
 	return next
 }
 
-func (s *State) setUntrackedNodeIDs(ids idSet) {
-	s.lastRestore = proto.CloneOf(s.lastRestore)
-	s.lastRestore.UntrackedNodeIdBounds = ids.limitRanges(maxUntrackedRanges)
+// listUntrackedNodeIDs returns the IDs that restores have skipped, except those that are known to be revoked.
+func (s *State) listUntrackedNodeIDs() idSet {
+	return idSet(s.lastRestore.GetUntrackedNodeIdBounds()).uniteSet(s.lastRestore.GetShortUntrackedNodeIdBounds())
 }
 
-// ListTrackedNodeIDBounds returns the idSet of the nodes that are revoked unless the state has them. It omits those
-// that were valid when a restore dropped them.
-func (s *State) ListTrackedNodeIDBounds() []uint64 {
-	return newIDRange(0, s.lastNodeID).subtractSet(s.lastRestore.GetUntrackedNodeIdBounds())
+// setUntrackedNodeIDs replaces s.lastRestore with a copy, which the caller may change.
+func (s *State) setUntrackedNodeIDs(ids idSet) {
+	longest := ids.limitRanges(maxLineageRanges)
+	s.lastRestore = proto.CloneOf(s.lastRestore)
+	s.lastRestore.UntrackedNodeIdBounds, s.lastRestore.ShortUntrackedNodeIdBounds = longest, ids.subtractSet(longest)
+}
+
+// BuildLineage returns what a later restore needs to know of this history, and the exceptions to its tracked node IDs.
+// A tracked node is revoked unless the state has it. One that was valid when a restore dropped it is not tracked.
+func (s *State) BuildLineage() (lineage *controlv1.Lineage, untrackedBounds []uint64) {
+	restore := s.lastRestore
+	return &controlv1.Lineage{
+		FirstRevision: restore.GetFirstRevision(), TrackedNodeIdBounds: newIDRange(0, s.lastNodeID).subtractSet(restore.GetUntrackedNodeIdBounds()),
+		LegacyRevision: restore.GetLegacyRevision().GetRevision(), LegacyLastNodeId: restore.GetLegacyRevision().GetLastNodeId(),
+		LastSiteId: s.lastSiteID, LastTenantId: s.lastTenantID,
+	}, restore.GetShortUntrackedNodeIdBounds()
 }
 
 // BuildFinishRestore returns the command that adopts what held, a full configuration, has revoked, replaced or deleted,
-// or nil if none is needed. trackedBounds is ListTrackedNodeIDBounds of held's state, or nil from version 0.2.0.
-func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, trackedBounds []uint64) *statev1.FinishRestore {
-	if s.lastRestore.GetIsForced() {
-		return nil
-	}
-	if len(trackedBounds) == 0 {
-		trackedBounds = newIDRange(0, s.inferLastNodeID(held))
-	}
+// or nil if none is needed. lineage and untrackedBounds are BuildLineage of held's state, or nil from version 0.2.0.
+// After a forced restore, the command revokes no node of the state, but records the others for the next restore.
+func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *controlv1.Lineage, untrackedBounds []uint64) *statev1.FinishRestore {
 	heldKeys := mapPublicKeys(held.Put...)
-	revokedIDs := idSet(trackedBounds).subtractSet(newIDSet(slices.Sorted(maps.Keys(heldKeys))))
-	request := &statev1.FinishRestore{RevokedNodeIdBounds: revokedIDs.intersectSet(s.lastRestore.GetUntrackedNodeIdBounds())}
+	heldIDs := slices.Sorted(maps.Keys(heldKeys))
+	if lineage == nil {
+		lastID := slices.Max(append(heldIDs, uint64(held.Generation)<<generationNodeIDShift))
+		lineage = &controlv1.Lineage{TrackedNodeIdBounds: newIDRange(0, lastID), LegacyRevision: held.Revision, LegacyLastNodeId: lastID}
+	}
+	legacy := &statev1.LegacyRevision{Revision: lineage.LegacyRevision, LastNodeId: lineage.LegacyLastNodeId}
+	revokedIDs := idSet(lineage.TrackedNodeIdBounds).subtractSet(untrackedBounds).subtractSet(newIDSet(heldIDs)).uniteSet(s.inferRevokedNodeIDs(legacy))
+	request := &statev1.FinishRestore{RevokedNodeIdBounds: revokedIDs.intersectSet(s.listUntrackedNodeIDs())}
 	for id, key := range mapPublicKeys(s.objects.Values()...) {
 		// An offline backup can hold an uncommitted join, whose ID the cluster then gave to another key.
-		if heldKey, isHeld := heldKeys[id]; revokedIDs.containsID(id) || isHeld && !bytes.Equal(key, heldKey) {
+		if heldKey, isHeld := heldKeys[id]; !s.lastRestore.GetIsForced() && (isHeld && !bytes.Equal(key, heldKey) || !isHeld && revokedIDs.containsID(id)) {
 			request.RevokedNodeIds = append(request.RevokedNodeIds, id)
 		}
+	}
+	slices.Sort(request.RevokedNodeIds)
+	if compareLegacyRevisions(legacy, s.lastRestore.GetLegacyRevision()) > 0 {
+		request.LegacyRevision = legacy
+	}
+	// An earlier restore on another host may have used the ID range of this generation.
+	if lineage.LastSiteId > s.lastSiteID {
+		request.LastSiteId = lineage.LastSiteId
+	}
+	if lineage.LastTenantId > s.lastTenantID {
+		request.LastTenantId = lineage.LastTenantId
 	}
 	if !s.IsRestorePending() && proto.Size(request) == 0 {
 		return nil
 	}
-	slices.Sort(request.RevokedNodeIds)
 	return request
 }
 
-// inferLastNodeID returns the highest node ID that the history of held is known to have passed.
-func (s *State) inferLastNodeID(held *vasterlinev1.ConfigUpdate) uint64 {
-	lastID := slices.Max(append(listNodeIDs(held.Put...), uint64(held.Generation)<<generationNodeIDShift))
+func compareLegacyRevisions(a, b *statev1.LegacyRevision) int {
+	return cmp.Or(cmp.Compare(a.GetLastNodeId()>>generationNodeIDShift, b.GetLastNodeId()>>generationNodeIDShift), cmp.Compare(a.GetRevision(), b.GetRevision()))
+}
+
+// inferRevokedNodeIDs returns the IDs above those in legacy that this state knows to have been assigned before it.
+func (s *State) inferRevokedNodeIDs(legacy *statev1.LegacyRevision) idSet {
+	if legacy.Revision == 0 {
+		return nil
+	}
+	lastID := legacy.LastNodeId
 	includeID := func(id, revision uint64) {
-		if id>>generationNodeIDShift == uint64(held.Generation) && revision <= held.Revision {
+		if id>>generationNodeIDShift == legacy.LastNodeId>>generationNodeIDShift && revision <= legacy.Revision {
 			lastID = max(lastID, id)
 		}
 	}
-	includeID(s.pendingRestore.GetLastNodeId(), s.pendingRestore.GetRevision())
+	backup := cmp.Or(s.pendingRestore, s.lastRestore.GetBackup())
+	includeID(backup.GetLastNodeId(), backup.GetRevision())
 	for _, object := range s.objects.Values() {
 		for _, id := range listNodeIDs(object) {
 			includeID(id, object.Revision)
 		}
 	}
-	return lastID
+	return newIDRange(legacy.LastNodeId, lastID)
 }
 
 func (t *transaction) finishRestore(request *statev1.FinishRestore) *Error {
 	t.actor, t.next.pendingRestore = &vasterlinev1.Token{Name: restoreActor}, nil
+	t.next.lastSiteID, t.next.lastTenantID = max(t.base.lastSiteID, request.LastSiteId), max(t.base.lastTenantID, request.LastTenantId)
 	if t.base.lastRestore != nil {
-		t.next.setUntrackedNodeIDs(idSet(t.base.lastRestore.UntrackedNodeIdBounds).subtractSet(request.RevokedNodeIdBounds))
+		t.next.setUntrackedNodeIDs(t.base.listUntrackedNodeIDs().subtractSet(request.RevokedNodeIdBounds))
+		if compareLegacyRevisions(request.LegacyRevision, t.base.lastRestore.LegacyRevision) > 0 {
+			t.next.lastRestore.LegacyRevision = request.LegacyRevision
+		}
 	}
 	isRevoked := func(id uint64) bool { return containsSorted(request.RevokedNodeIds, id) }
 	for _, key := range t.base.objects.Keys() {

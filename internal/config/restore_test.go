@@ -14,8 +14,12 @@ func (c *testClient) enrollNode(kind, name string, key int) {
 }
 
 func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
+	runWithEachSigner(t, checkRestoreRevokesWhatANewerConfigurationLacks)
+}
+
+func checkRestoreRevokesWhatANewerConfigurationLacks(t *testing.T, buildRequest finishRestoreFunc) {
 	c := newTestClient(t)
-	older := c.machine.State().UpdateSince(0, 0)
+	older := c.machine.State()
 	c.mustApply(`request_id: "kept" ` + putWithMember)
 	for key, name := range []string{"iad", "iad/1", "lhr", "sin"} {
 		c.enrollNode("pop", name, key)
@@ -24,7 +28,7 @@ func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
 	backup := c.machine.State()
 	c.enrollNode("pop", "lhr", 5)
 	c.mustApply(`operations {delete {kind: "site" name: "acme-1"}} operations {set_identity {object {kind: "pop" name: "iad/1"}}}`)
-	newer := c.machine.State().UpdateSince(0, 0)
+	newer := c.machine.State()
 
 	require.False(t, backup.PrepareRestore(true).IsRestorePending())
 	restored := backup.PrepareRestore(false)
@@ -33,9 +37,9 @@ func TestRestoreRevokesWhatANewerConfigurationLacks(t *testing.T) {
 	require.NoError(t, c.machine.Restore(1, marshalState(t, restored)))
 	c.enrollNode("pop", "sin", 6) // No PoP can know a node that joined after the restore.
 	require.True(t, c.machine.State().IsRestorePending())
-	require.Empty(t, c.machine.State().BuildFinishRestore(older, nil).RevokedNodeIds)
+	require.Empty(t, buildRequest(c.machine.State(), older).RevokedNodeIds)
 
-	request := c.machine.State().BuildFinishRestore(newer, nil)
+	request := buildRequest(c.machine.State(), newer)
 	_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 	require.NoError(t, err)
 	require.False(t, c.machine.State().IsRestorePending())

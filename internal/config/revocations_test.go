@@ -1,12 +1,17 @@
 package config
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/revision"
 )
 
 func (c *testClient) restoreBackup(backup *State, generation uint8, isForced bool) {
@@ -15,11 +20,33 @@ func (c *testClient) restoreBackup(backup *State, generation uint8, isForced boo
 	require.NoError(c.t, c.machine.Restore(generation, marshalState(c.t, restored)))
 }
 
-func (c *testClient) adoptRevocations(held *State) {
-	if request := c.machine.State().BuildFinishRestore(held.UpdateSince(0, 0), held.ListTrackedNodeIDBounds()); request != nil {
+// finishRestoreFunc builds the command that adopts the revocations of held.
+type finishRestoreFunc func(restored, held *State) *statev1.FinishRestore
+
+func buildFinishRestore(restored, held *State) *statev1.FinishRestore {
+	lineage, untrackedBounds := held.BuildLineage()
+	return restored.BuildFinishRestore(held.UpdateSince(0, 0), lineage, untrackedBounds)
+}
+
+func buildLegacyFinishRestore(restored, held *State) *statev1.FinishRestore {
+	return restored.BuildFinishRestore(held.UpdateSince(0, 0), nil, nil)
+}
+
+// runWithEachSigner runs test for held configurations with a lineage, and for those that version 0.2.0 signed.
+func runWithEachSigner(t *testing.T, test func(*testing.T, finishRestoreFunc)) {
+	t.Run("current", func(t *testing.T) { test(t, buildFinishRestore) })
+	t.Run("0.2.0", func(t *testing.T) { test(t, buildLegacyFinishRestore) })
+}
+
+func (c *testClient) sendFinishRestore(request *statev1.FinishRestore) {
+	if request != nil {
 		_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 		require.NoError(c.t, err)
 	}
+}
+
+func (c *testClient) adoptRevocations(held *State) {
+	c.sendFinishRestore(buildFinishRestore(c.machine.State(), held))
 }
 
 func (c *testClient) requireJoinedPoPs(expected ...string) {
@@ -47,7 +74,7 @@ func TestRestoreAdoptsRevocationsDespiteUncommittedWritesInTheBackup(t *testing.
 	held := c.machine.State()
 
 	c.restoreBackup(backup, 1, false)
-	require.Contains(t, c.machine.State().BuildFinishRestore(withoutLineage, nil).RevokedNodeIds, committed.lastNodeID)
+	require.Contains(t, c.machine.State().BuildFinishRestore(withoutLineage, nil, nil).RevokedNodeIds, committed.lastNodeID)
 	c.adoptRevocations(held)
 	c.requireJoinedPoPs("iad")
 }
@@ -84,6 +111,110 @@ func TestLateRevocationsAreAdoptedUnlessTheRestoreWasForced(t *testing.T) {
 	}
 }
 
+// The revoked node has the highest ID, which nothing in a configuration of version 0.2.0 shows.
+func TestRevocationOfTheNewestNodeSurvivesRestoresOfOlderBackups(t *testing.T) {
+	runWithEachSigner(t, func(t *testing.T, buildRequest finishRestoreFunc) {
+		for _, isForced := range []bool{false, true} {
+			c := newTestClient(t)
+			c.enrollNode("pop", "iad", 1)
+			older := c.machine.State()
+			c.enrollNode("pop", "lhr", 2)
+			c.enrollNode("pop", "sin", 3)
+			current := c.machine.State()
+			c.mustApply(`operations {set_identity {object {kind: "pop" name: "sin"}}}`)
+			held := c.machine.State()
+			c.restoreBackup(older, 1, isForced)
+			c.sendFinishRestore(buildRequest(c.machine.State(), held))
+			for index, backup := range []*State{older, current} {
+				held = c.machine.State()
+				c.restoreBackup(backup, uint8(index+2), false)
+				c.adoptRevocations(held)
+			}
+			c.requireJoinedPoPs("iad", "lhr")
+		}
+	})
+}
+
+func TestOutdatedPoPRevokesNoLaterNodeInASecondRestore(t *testing.T) {
+	runWithEachSigner(t, func(t *testing.T, buildRequest finishRestoreFunc) {
+		c := newTestClient(t)
+		c.enrollNode("pop", "iad", 1)
+		older := c.machine.State()
+		c.enrollNode("pop", "lhr", 2)
+		current := c.machine.State()
+		c.restoreBackup(older, 1, false)
+		c.sendFinishRestore(buildRequest(c.machine.State(), older))
+		held := c.machine.State()
+		c.restoreBackup(current, 2, false)
+		c.adoptRevocations(held)
+		c.requireJoinedPoPs("iad", "lhr")
+	})
+}
+
+func TestLatePoPRevokesTheNewestNodeAfterItsObjectChanged(t *testing.T) {
+	runWithEachSigner(t, func(t *testing.T, buildRequest finishRestoreFunc) {
+		c := newTestClient(t)
+		c.enrollNode("pop", "iad", 1)
+		c.enrollNode("site", "acme-1", 2)
+		backup := c.machine.State()
+		c.mustApply(formatSiteRevocation("acme-1"))
+		late := c.machine.State()
+		c.restoreBackup(backup, 1, false)
+		c.sendFinishRestore(buildRequest(c.machine.State(), backup))
+		c.mustApply(`operations {put {site {name: "acme-1" tenant: "acme" prefixes: "10.2.0.0/16" pops: "iad"}}}`)
+		require.NotNil(t, c.findSite("acme-1").Identity)
+		c.sendFinishRestore(buildRequest(c.machine.State(), late))
+		require.Nil(t, c.findSite("acme-1").Identity)
+	})
+}
+
+func TestScatteredRevocationsSurviveRestoresWithASmallLineage(t *testing.T) {
+	const siteCount = 1200
+	c := newTestClient(t)
+	c.enrollNode("pop", "iad", siteCount)
+	c.restoreBackup(c.machine.State(), 200, true) // Its node IDs have the longest encoding.
+	older := c.machine.State()
+	for index := range siteCount {
+		c.mustApply(fmt.Sprintf(`operations {put {site {name: "site-%d" tenant: "acme" pops: "iad"}}}`, index))
+		c.enrollNode("site", fmt.Sprint("site-", index), index)
+	}
+	current := c.machine.State()
+	for index := 0; index < siteCount; index += 2 {
+		c.mustApply(formatSiteRevocation(fmt.Sprint("site-", index)))
+	}
+	for index, backup := range []*State{older, older, current} {
+		held := c.machine.State()
+		c.restoreBackup(backup, uint8(index+201), false)
+		c.adoptRevocations(held)
+
+		lineage, untrackedBounds := c.machine.State().BuildLineage()
+		lineage.WriteTerm, lineage.WriteIndex, lineage.WriteTermDigest = math.MaxUint32, 1<<41, 1
+		lineage.LegacyRevision, lineage.LegacyLastNodeId = 1<<41, 1<<39
+		lineage.UntrackedNodeIdDigest = revision.HashUntrackedNodeIDs(untrackedBounds)
+		require.LessOrEqual(t, proto.Size(lineage), revision.MaxLineageBytes)
+	}
+	for index := range siteCount {
+		require.Equal(t, index%2 == 1, c.findSite(fmt.Sprint("site-", index)).Identity != nil, "site-%d", index)
+	}
+}
+
+func TestRestoreSkipsTheIDsOfAnEarlierRestoreOfItsGeneration(t *testing.T) {
+	c := newTestClient(t)
+	c.enrollNode("pop", "iad", 1)
+	backup, held := c.machine.State(), c.machine.State()
+	siteIDs, tenantIDs := map[uint32]bool{}, map[uint32]bool{}
+	for range 3 { // Each restore has the same ID offset.
+		c.restoreBackup(backup, 1, false)
+		c.adoptRevocations(held)
+		c.mustApply(`operations {put {tenant {name: "new"}}} operations {put {site {name: "new" tenant: "new"}}}`)
+		siteIDs[c.findSite("new").Id], tenantIDs[c.machine.State().FindObject(vasterlinev1.KindTenant, "new").GetTenant().Id] = true, true
+		c.mustApply(`operations {delete {kind: "site" name: "new"}} operations {delete {kind: "tenant" name: "new"}}`)
+		held = c.machine.State()
+	}
+	require.Len(t, siteIDs, 3)
+	require.Len(t, tenantIDs, 3)
+}
+
 func TestIDSetMatchesBitOperations(t *testing.T) {
 	convertMask := func(mask uint64) idSet {
 		var ids []uint64
@@ -99,6 +230,7 @@ func TestIDSetMatchesBitOperations(t *testing.T) {
 		a, b := random.Uint64(), random.Uint64()
 		require.Equal(t, convertMask(a&^b), convertMask(a).subtractSet(convertMask(b)))
 		require.Equal(t, convertMask(a&b), convertMask(a).intersectSet(convertMask(b)))
+		require.Equal(t, convertMask(a|b), convertMask(a).uniteSet(convertMask(b)))
 	}
 	require.Equal(t, idSet{1, 3, 7, 20}, idSet{1, 3, 4, 5, 7, 20}.limitRanges(2))
 }

@@ -58,6 +58,10 @@ func TestFirstRulesKnowOneEdgeAndReplaceIt(t *testing.T) {
 }
 
 func TestEdgesAreRevokedSeparatelyOrTogether(t *testing.T) {
+	runWithEachSigner(t, checkEdgesAreRevokedSeparatelyOrTogether)
+}
+
+func checkEdgesAreRevokedSeparatelyOrTogether(t *testing.T, buildRequest finishRestoreFunc) {
 	for name, expected := range map[string][2]bool{"acme-1/0": {false, true}, "acme-1/1": {true, false}, "acme-1": {}} {
 		c, tenant := newClientWithTwoEdges(t)
 		c.enrollNode("pop", "iad", 5)
@@ -67,9 +71,9 @@ func TestEdgesAreRevokedSeparatelyOrTogether(t *testing.T) {
 		assert.Equal(t, expected, c.listJoinedEdges(), name)
 		assert.Equal(t, expected[1], c.machine.State().FindToken(NewTokenID(unused.token)) != nil, name)
 
-		newer := c.machine.State().UpdateSince(0, 0)
+		newer := c.machine.State()
 		require.NoError(t, c.machine.Restore(1, marshalState(t, backup.PrepareRestore(false))))
-		request := c.machine.State().BuildFinishRestore(newer, nil)
+		request := buildRequest(c.machine.State(), newer)
 		_, err := c.sendCommand(&statev1.Command{Request: &statev1.Command_FinishRestore{FinishRestore: request}})
 		require.NoError(t, err)
 		assert.Equal(t, expected, c.listJoinedEdges(), "%s after a restore", name)

@@ -40,10 +40,11 @@ func (g *configGate) Changed() <-chan struct{} {
 }
 
 // PinState implements publisher.ConfigSource.
-func (g *configGate) PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage) {
+func (g *configGate) PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, []uint64) {
 	state := g.machine.State()
 	if current := g.released.Load(); current != nil {
 		state = current.state
 	}
-	return state.UpdateSince, &controlv1.Lineage{FirstRevision: state.GetLastRestore().GetFirstRevision(), TrackedNodeIdBounds: state.ListTrackedNodeIDBounds()}
+	lineage, untrackedBounds := state.BuildLineage()
+	return state.UpdateSince, lineage, untrackedBounds
 }

@@ -41,6 +41,7 @@ type Config struct {
 	version   wire.ConfigVersion
 	signature *controlv1.ConfigSignature
 	buckets   [bucketCount]bucket
+	untracked untrackedNodes
 }
 
 // bucket holds objects and tombstones by "KIND/NAME". The digest covers only the objects.
@@ -65,7 +66,7 @@ func (c *Config) IsEmpty() bool { return c.version == wire.ConfigVersion{} }
 // ApplyUpdate returns the configuration after update, whose bytes it retains. It compares the
 // result with the signed digest, if there is one. It does not call VerifySignature.
 func (c *Config) ApplyUpdate(update *controlv1.SignedConfig) (*Config, error) {
-	next := &Config{version: wire.NewConfigVersion(update), signature: update.Signature}
+	next := &Config{version: wire.NewConfigVersion(update), signature: update.Signature, untracked: c.untracked}
 	if !update.Full {
 		next.buckets = c.buckets
 	}
@@ -104,6 +105,9 @@ func (c *Config) ApplyUpdate(update *controlv1.SignedConfig) (*Config, error) {
 	}
 	if next.signature != nil && !bytes.Equal(next.signature.Digest, next.computeDigest()) {
 		return nil, fmt.Errorf("%v: %w", next.version, ErrWrongDigest)
+	}
+	if next.IsSigned() {
+		next.updateUntrackedNodeIDs(update.UntrackedNodeIdBounds)
 	}
 	return next, nil
 }
@@ -156,6 +160,7 @@ func (c *Config) BuildHeader() *controlv1.SignedConfig {
 func (c *Config) BuildUpdate(base wire.ConfigVersion) *controlv1.SignedConfig {
 	update := c.BuildHeader()
 	update.Full = base.Revision == 0 || base.Generation != c.version.Generation
+	c.AttachUntrackedNodeIDs(update, base.Revision)
 	for index := range c.buckets {
 		if update.Full {
 			update.Put = appendEntries(update.Put, c.buckets[index].objects, 0)
@@ -193,6 +198,9 @@ func (c *Config) BuildDifference(previous *Config) *controlv1.SignedConfig {
 		return c.BuildUpdate(wire.ConfigVersion{})
 	}
 	update := c.BuildHeader()
+	if !bytes.Equal(previous.untracked.digest, c.untracked.digest) {
+		update.UntrackedNodeIdBounds = c.untracked.bounds
+	}
 	for index := range c.buckets {
 		if before, after := &previous.buckets[index], &c.buckets[index]; before.digest != after.digest {
 			update.Deleted = appendUnmatched(update.Deleted, before.objects, after.objects)

@@ -49,8 +49,8 @@ func (c *Config) GetStatus() wire.ConfigStatus {
 	return status
 }
 
-// ParseHighWaterMark returns the high-water mark that was signed with c. c must be signed.
+// ParseHighWaterMark returns the high-water mark that was signed with c, which is empty if c is not signed.
 func (c *Config) ParseHighWaterMark() (*controlv1.HighWaterMark, error) {
 	highWaterMark := &controlv1.HighWaterMark{}
-	return highWaterMark, proto.Unmarshal(c.signature.HighWaterMark, highWaterMark)
+	return highWaterMark, proto.Unmarshal(c.signature.GetHighWaterMark(), highWaterMark)
 }

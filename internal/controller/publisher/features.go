@@ -18,7 +18,7 @@ type featureCache struct {
 func (c *featureCache) listUsedFeatures(source ConfigSource) []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	getUpdateSince, _ := source.PinState()
+	getUpdateSince, _, _ := source.PinState()
 	if snapshot := getUpdateSince(0, 0); wire.NewConfigVersion(snapshot) != c.version {
 		c.version, c.used = wire.NewConfigVersion(snapshot), feature.ListUsed(snapshot.GetPut()...)
 	}

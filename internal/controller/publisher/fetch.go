@@ -22,7 +22,9 @@ type HeldConfig struct {
 	*vasterlinev1.ConfigUpdate
 	// Lineage is nil if version 0.2.0 signed the configuration.
 	Lineage *controlv1.Lineage
-	digest  []byte
+	// UntrackedBounds has the exceptions to Lineage.TrackedNodeIdBounds.
+	UntrackedBounds []uint64
+	digest          []byte
 }
 
 // FetchNewestConfig returns the whole of the newest signed configuration that a connected PoP holds,
@@ -85,7 +87,7 @@ func (s *session) fetchSnapshot(ctx context.Context, query *controlv1.ConfigQuer
 	// The digest covers the result of the snapshot, not each object in it.
 	update, updateErr := revision.DecodeUpdate(config.BuildUpdate(wire.ConfigVersion{}))
 	highWaterMark, err := config.ParseHighWaterMark()
-	return &HeldConfig{update, highWaterMark.Lineage, snapshot.Signature.Digest}, errors.Join(updateErr, err)
+	return &HeldConfig{update, highWaterMark.Lineage, config.GetUntrackedNodeIDs(), snapshot.Signature.Digest}, errors.Join(updateErr, err)
 }
 
 // requestConfig closes the session if ctx ends first, so that no answer is taken for that of a later query.

@@ -20,6 +20,7 @@ func (k highWaterMarkKey) computeMAC(highWaterMark *controlv1.HighWaterMark) []b
 
 func (k highWaterMarkKey) computeLineageMAC(highWaterMark *controlv1.HighWaterMark) []byte {
 	mac, lineage := hmac.New(sha256.New, k[:]), highWaterMark.GetLineage()
+	// The other fields are read only from a signed configuration.
 	fmt.Fprintf(mac, "lineage %x %d %d %d %d %d", highWaterMark.GetMac(),
 		lineage.GetWriteTerm(), lineage.GetWriteIndex(), lineage.GetWriteTermDigest(), lineage.GetFirstRevision(), lineage.GetTrackedNodeIdBounds())
 	return mac.Sum(nil)

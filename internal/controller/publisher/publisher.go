@@ -36,8 +36,9 @@ type ConfigSource interface {
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
 	// PinState returns a function that gives the update from a version to the one that is current
-	// now, or nil if they are equal. It also returns that version's lineage, without the write.
-	PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage)
+	// now, or nil if they are equal. It also returns that version's lineage, without the write and the digest,
+	// and the exceptions to its tracked node IDs.
+	PinState() (_ func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, _ *controlv1.Lineage, untrackedBounds []uint64)
 }
 
 // Cluster is implemented by *store.Store.

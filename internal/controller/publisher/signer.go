@@ -28,20 +28,25 @@ type configSigner struct {
 func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*controlv1.ControllerMessage, *vasterlinev1.ConfigUpdate, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	getUpdateSince, lineage := s.source.PinState()
+	getUpdateSince, lineage, untrackedBounds := s.source.PinState()
+	lineage.UntrackedNodeIdDigest = revision.HashUntrackedNodeIDs(untrackedBounds)
 	lastWrite := s.cluster.GetLastWrite() // After PinState, so that it covers that revision.
 	lineage.WriteTerm, lineage.WriteIndex, lineage.WriteTermDigest = lastWrite.Term, lastWrite.Index, lastWrite.TermDigest
 	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term, lineage); err != nil {
 		return nil, nil, err
 	}
+	s.config = s.config.WithUntrackedNodeIDs(untrackedBounds)
 	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, HighWaterMark: s.highWaterMark}
 	update := getUpdateSince(base.GetGeneration(), base.GetRevision())
-	if update == nil {
-		return message, nil, nil
+	if update != nil {
+		encoded, err := revision.EncodeUpdate(update)
+		if err != nil {
+			return nil, nil, err
+		}
+		message.Config, encoded.Signature = encoded, message.Config.Signature
 	}
-	encoded, err := revision.EncodeUpdate(update)
-	message.Config, encoded.Signature = encoded, message.Config.Signature
-	return message, update, err
+	s.config.AttachUntrackedNodeIDs(message.Config, base.GetRevision())
+	return message, update, nil
 }
 
 // signRevision applies step, which may be nil, and signs the result with a high-water mark of term.

@@ -49,9 +49,10 @@ type testCluster struct {
 	firstRevision            atomic.Uint64
 	observedWrites           sync.Map
 
-	mutex   sync.Mutex
-	sites   []*vasterlinev1.Object
-	changed chan struct{}
+	mutex           sync.Mutex
+	sites           []*vasterlinev1.Object
+	changed         chan struct{}
+	untrackedBounds []uint64
 }
 
 func newTestCluster(t *testing.T, replicaCount int) *testCluster {
@@ -100,7 +101,7 @@ func (c *testCluster) Changed() <-chan struct{} {
 	return c.changed
 }
 
-func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage) {
+func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sites := c.sites
@@ -109,7 +110,7 @@ func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdat
 			return nil
 		}
 		return &vasterlinev1.ConfigUpdate{Revision: uint64(len(sites)), Full: revision == 0, Put: sites[revision:]}
-	}, &controlv1.Lineage{FirstRevision: c.firstRevision.Load()}
+	}, &controlv1.Lineage{FirstRevision: c.firstRevision.Load()}, c.untrackedBounds
 }
 
 func (c *testCluster) GetLastWrite() store.WriteID {

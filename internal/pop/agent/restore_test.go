@@ -107,3 +107,25 @@ func TestPoPFollowsAnotherReplicaAtAKnownAddress(t *testing.T) {
 		requireState(t, pop, 2, 1, 1)
 	})
 }
+
+func TestPoPStoresAndReturnsUntrackedNodeIDs(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+		for index, expected := range [][]uint64{{3, 5, 8, 9}, {3, 4, 8, 9}, nil} {
+			cluster.mutex.Lock()
+			cluster.untrackedBounds = expected
+			cluster.mutex.Unlock()
+			cluster.lastWrite.Store(&store.WriteID{Index: uint64(index + 1)}) // An adoption may create no revision.
+			for range 3 {
+				time.Sleep(2 * convergenceTime)
+				cluster.addSite()
+			}
+			time.Sleep(convergenceTime)
+			pop.stop()
+			cluster.startPoP(pop)
+			time.Sleep(convergenceTime)
+			held, err := cluster.replicas[0].FetchNewestConfig(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expected, held.UntrackedBounds)
+		}
+	})
+}

@@ -34,9 +34,12 @@ type SignedConfig struct {
 	Deleted [][]byte `protobuf:"bytes,4,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	Put     [][]byte `protobuf:"bytes,5,rep,name=put,proto3" json:"put,omitempty"`
 	// Absent in what version 0.1.0 stored or sent.
-	Signature     *ConfigSignature `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature *ConfigSignature `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The exceptions to Lineage.tracked_node_id_bounds, in the same form. A difference omits them if its base has them.
+	// Version 0.2.0 drops them, and their nodes then count as revoked.
+	UntrackedNodeIdBounds []uint64 `protobuf:"varint,16,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SignedConfig) Reset() {
@@ -107,6 +110,13 @@ func (x *SignedConfig) GetPut() [][]byte {
 func (x *SignedConfig) GetSignature() *ConfigSignature {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedConfig) GetUntrackedNodeIdBounds() []uint64 {
+	if x != nil {
+		return x.UntrackedNodeIdBounds
 	}
 	return nil
 }
@@ -258,7 +268,7 @@ var File_vasterline_control_v1_config_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\x1a\x1evasterline/v1/assignment.proto\"\xd0\x01\n" +
+	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\x1a\x1evasterline/v1/assignment.proto\"\x89\x02\n" +
 	"\fSignedConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -267,7 +277,8 @@ const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\fR\adeleted\x12\x10\n" +
 	"\x03put\x18\x05 \x03(\fR\x03put\x12D\n" +
-	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\"g\n" +
+	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\x127\n" +
+	"\x18untracked_node_id_bounds\x18\x10 \x03(\x04R\x15untrackedNodeIdBounds\"g\n" +
 	"\x0fConfigSignature\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
 	"\x0fhigh_water_mark\x18\x02 \x01(\fR\rhighWaterMark\x12\x14\n" +

@@ -896,7 +896,8 @@ func (x *HighWaterMark) GetLineageMac() []byte {
 	return nil
 }
 
-// Lineage identifies the history that has led to a revision.
+// Lineage identifies the history that has led to a revision. It is part of the signed header, which must fit the
+// first chunk of a transfer between PoPs, and so has at most revision.MaxLineageBytes.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A committed log entry at or after that of the revision, and the hash of the first entry of its term.
@@ -906,9 +907,19 @@ type Lineage struct {
 	// The revision at which the last restore began, or 0.
 	FirstRevision uint64 `protobuf:"varint,4,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	// The node IDs that are revoked unless the revision has them, as the increasing bounds of half-open ranges.
+	// SignedConfig.untracked_node_id_bounds has the exceptions that do not fit here.
 	TrackedNodeIdBounds []uint64 `protobuf:"varint,5,rep,packed,name=tracked_node_id_bounds,json=trackedNodeIdBounds,proto3" json:"tracked_node_id_bounds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The truncated SHA-256 of those exceptions, or empty if there are none.
+	UntrackedNodeIdDigest []byte `protobuf:"bytes,6,opt,name=untracked_node_id_digest,json=untrackedNodeIdDigest,proto3" json:"untracked_node_id_digest,omitempty"`
+	// The newest revision signed by version 0.2.0 whose revocations this history has adopted, and the highest node ID
+	// in it. A higher ID of that generation is revoked if it was assigned by that revision.
+	LegacyRevision   uint64 `protobuf:"varint,7,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	LegacyLastNodeId uint64 `protobuf:"varint,8,opt,name=legacy_last_node_id,json=legacyLastNodeId,proto3" json:"legacy_last_node_id,omitempty"`
+	// The highest IDs that this history has assigned.
+	LastSiteId    uint32 `protobuf:"varint,9,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
+	LastTenantId  uint32 `protobuf:"varint,10,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -974,6 +985,41 @@ func (x *Lineage) GetTrackedNodeIdBounds() []uint64 {
 		return x.TrackedNodeIdBounds
 	}
 	return nil
+}
+
+func (x *Lineage) GetUntrackedNodeIdDigest() []byte {
+	if x != nil {
+		return x.UntrackedNodeIdDigest
+	}
+	return nil
+}
+
+func (x *Lineage) GetLegacyRevision() uint64 {
+	if x != nil {
+		return x.LegacyRevision
+	}
+	return 0
+}
+
+func (x *Lineage) GetLegacyLastNodeId() uint64 {
+	if x != nil {
+		return x.LegacyLastNodeId
+	}
+	return 0
+}
+
+func (x *Lineage) GetLastSiteId() uint32 {
+	if x != nil {
+		return x.LastSiteId
+	}
+	return 0
+}
+
+func (x *Lineage) GetLastTenantId() uint32 {
+	if x != nil {
+		return x.LastTenantId
+	}
+	return 0
 }
 
 type ReplicaEndpoint struct {
@@ -1177,7 +1223,7 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x03mac\x18\x03 \x01(\fR\x03mac\x128\n" +
 	"\alineage\x18\x04 \x01(\v2\x1e.vasterline.control.v1.LineageR\alineage\x12\x1f\n" +
 	"\vlineage_mac\x18\x05 \x01(\fR\n" +
-	"lineageMac\"\xd1\x01\n" +
+	"lineageMac\"\xaa\x03\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"write_term\x18\x01 \x01(\x04R\twriteTerm\x12\x1f\n" +
@@ -1185,7 +1231,14 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"writeIndex\x12*\n" +
 	"\x11write_term_digest\x18\x03 \x01(\x06R\x0fwriteTermDigest\x12%\n" +
 	"\x0efirst_revision\x18\x04 \x01(\x04R\rfirstRevision\x123\n" +
-	"\x16tracked_node_id_bounds\x18\x05 \x03(\x04R\x13trackedNodeIdBounds\"?\n" +
+	"\x16tracked_node_id_bounds\x18\x05 \x03(\x04R\x13trackedNodeIdBounds\x127\n" +
+	"\x18untracked_node_id_digest\x18\x06 \x01(\fR\x15untrackedNodeIdDigest\x12'\n" +
+	"\x0flegacy_revision\x18\a \x01(\x04R\x0elegacyRevision\x12-\n" +
+	"\x13legacy_last_node_id\x18\b \x01(\x04R\x10legacyLastNodeId\x12 \n" +
+	"\flast_site_id\x18\t \x01(\rR\n" +
+	"lastSiteId\x12$\n" +
+	"\x0elast_tenant_id\x18\n" +
+	" \x01(\rR\flastTenantId\"?\n" +
 	"\x0fReplicaEndpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xa2\x01\n" +

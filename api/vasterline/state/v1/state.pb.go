@@ -381,10 +381,15 @@ type Restore struct {
 	// The PoPs' revocations are not adopted.
 	IsForced bool `protobuf:"varint,2,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	// The node IDs that restores have skipped and that are not known to be revoked, as the increasing
-	// bounds of half-open ranges.
-	UntrackedNodeIdBounds []uint64 `protobuf:"varint,3,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// bounds of half-open ranges: the longest ones, and the others.
+	UntrackedNodeIdBounds      []uint64 `protobuf:"varint,3,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
+	ShortUntrackedNodeIdBounds []uint64 `protobuf:"varint,4,rep,packed,name=short_untracked_node_id_bounds,json=shortUntrackedNodeIdBounds,proto3" json:"short_untracked_node_id_bounds,omitempty"`
+	// Outlasts Snapshot.pending_restore, for the PoPs that connect later.
+	Backup *PendingRestore `protobuf:"bytes,5,opt,name=backup,proto3" json:"backup,omitempty"`
+	// See Lineage.legacy_revision.
+	LegacyRevision *LegacyRevision `protobuf:"bytes,6,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -438,6 +443,81 @@ func (x *Restore) GetUntrackedNodeIdBounds() []uint64 {
 	return nil
 }
 
+func (x *Restore) GetShortUntrackedNodeIdBounds() []uint64 {
+	if x != nil {
+		return x.ShortUntrackedNodeIdBounds
+	}
+	return nil
+}
+
+func (x *Restore) GetBackup() *PendingRestore {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Restore) GetLegacyRevision() *LegacyRevision {
+	if x != nil {
+		return x.LegacyRevision
+	}
+	return nil
+}
+
+// LegacyRevision describes a revision that version 0.2.0 signed, which does not list the assigned node IDs.
+type LegacyRevision struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The highest node ID in the revision, or the start of its generation's range.
+	LastNodeId    uint64 `protobuf:"varint,2,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegacyRevision) Reset() {
+	*x = LegacyRevision{}
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyRevision) ProtoMessage() {}
+
+func (x *LegacyRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyRevision.ProtoReflect.Descriptor instead.
+func (*LegacyRevision) Descriptor() ([]byte, []int) {
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LegacyRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *LegacyRevision) GetLastNodeId() uint64 {
+	if x != nil {
+		return x.LastNodeId
+	}
+	return 0
+}
+
 // FinishRestore revokes nodes and ends a PendingRestore. It is repeated for a PoP that connects later.
 type FinishRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -445,13 +525,17 @@ type FinishRestore struct {
 	RevokedNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=revoked_node_ids,json=revokedNodeIds,proto3" json:"revoked_node_ids,omitempty"`
 	// The revoked part of Restore.untracked_node_id_bounds, in the same form.
 	RevokedNodeIdBounds []uint64 `protobuf:"varint,2,rep,packed,name=revoked_node_id_bounds,json=revokedNodeIdBounds,proto3" json:"revoked_node_id_bounds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Each is set only if it exceeds that of the state.
+	LegacyRevision *LegacyRevision `protobuf:"bytes,3,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	LastSiteId     uint32          `protobuf:"varint,4,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
+	LastTenantId   uint32          `protobuf:"varint,5,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +547,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[4]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +560,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FinishRestore) GetRevokedNodeIds() []uint64 {
@@ -493,6 +577,27 @@ func (x *FinishRestore) GetRevokedNodeIdBounds() []uint64 {
 	return nil
 }
 
+func (x *FinishRestore) GetLegacyRevision() *LegacyRevision {
+	if x != nil {
+		return x.LegacyRevision
+	}
+	return nil
+}
+
+func (x *FinishRestore) GetLastSiteId() uint32 {
+	if x != nil {
+		return x.LastSiteId
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetLastTenantId() uint32 {
+	if x != nil {
+		return x.LastTenantId
+	}
+	return 0
+}
+
 // TokenId distinguishes a token from earlier ones of the same name.
 type TokenId struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +609,7 @@ type TokenId struct {
 
 func (x *TokenId) Reset() {
 	*x = TokenId{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +621,7 @@ func (x *TokenId) String() string {
 func (*TokenId) ProtoMessage() {}
 
 func (x *TokenId) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[5]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +634,7 @@ func (x *TokenId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenId.ProtoReflect.Descriptor instead.
 func (*TokenId) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenId) GetName() string {
@@ -569,7 +674,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +686,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[6]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +699,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetRequestKey() []byte {
@@ -683,7 +788,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +800,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[7]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +813,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetFormatVersion() uint32 {
@@ -812,7 +917,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +929,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_state_v1_state_proto_msgTypes[8]
+	mi := &file_vasterline_state_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +942,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_vasterline_state_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Backup) GetFormatVersion() uint32 {
@@ -906,14 +1011,25 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x0ePendingRestore\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\flast_node_id\x18\x02 \x01(\x04R\n" +
-	"lastNodeId\"\x86\x01\n" +
+	"lastNodeId\"\xd5\x02\n" +
 	"\aRestore\x12%\n" +
 	"\x0efirst_revision\x18\x01 \x01(\x04R\rfirstRevision\x12\x1b\n" +
 	"\tis_forced\x18\x02 \x01(\bR\bisForced\x127\n" +
-	"\x18untracked_node_id_bounds\x18\x03 \x03(\x04R\x15untrackedNodeIdBounds\"n\n" +
+	"\x18untracked_node_id_bounds\x18\x03 \x03(\x04R\x15untrackedNodeIdBounds\x12B\n" +
+	"\x1eshort_untracked_node_id_bounds\x18\x04 \x03(\x04R\x1ashortUntrackedNodeIdBounds\x12;\n" +
+	"\x06backup\x18\x05 \x01(\v2#.vasterline.state.v1.PendingRestoreR\x06backup\x12L\n" +
+	"\x0flegacy_revision\x18\x06 \x01(\v2#.vasterline.state.v1.LegacyRevisionR\x0elegacyRevision\"N\n" +
+	"\x0eLegacyRevision\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
+	"\flast_node_id\x18\x02 \x01(\x04R\n" +
+	"lastNodeId\"\x84\x02\n" +
 	"\rFinishRestore\x12(\n" +
 	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\x123\n" +
-	"\x16revoked_node_id_bounds\x18\x02 \x03(\x04R\x13revokedNodeIdBounds\"L\n" +
+	"\x16revoked_node_id_bounds\x18\x02 \x03(\x04R\x13revokedNodeIdBounds\x12L\n" +
+	"\x0flegacy_revision\x18\x03 \x01(\v2#.vasterline.state.v1.LegacyRevisionR\x0elegacyRevision\x12 \n" +
+	"\flast_site_id\x18\x04 \x01(\rR\n" +
+	"lastSiteId\x12$\n" +
+	"\x0elast_tenant_id\x18\x05 \x01(\rR\flastTenantId\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xf1\x02\n" +
@@ -967,57 +1083,61 @@ func file_vasterline_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_vasterline_state_v1_state_proto_rawDescData
 }
 
-var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_vasterline_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: vasterline.state.v1.Command
 	(*Inventory)(nil),               // 1: vasterline.state.v1.Inventory
 	(*PendingRestore)(nil),          // 2: vasterline.state.v1.PendingRestore
 	(*Restore)(nil),                 // 3: vasterline.state.v1.Restore
-	(*FinishRestore)(nil),           // 4: vasterline.state.v1.FinishRestore
-	(*TokenId)(nil),                 // 5: vasterline.state.v1.TokenId
-	(*Result)(nil),                  // 6: vasterline.state.v1.Result
-	(*Snapshot)(nil),                // 7: vasterline.state.v1.Snapshot
-	(*Backup)(nil),                  // 8: vasterline.state.v1.Backup
-	nil,                             // 9: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	(*v1.ApplyRequest)(nil),         // 10: vasterline.v1.ApplyRequest
-	(*v1.CreateTokensRequest)(nil),  // 11: vasterline.v1.CreateTokensRequest
-	(*v1.DeleteTokenRequest)(nil),   // 12: vasterline.v1.DeleteTokenRequest
-	(*v1.JoinRequest)(nil),          // 13: vasterline.v1.JoinRequest
-	(*v1.RemoveReplicaRequest)(nil), // 14: vasterline.v1.RemoveReplicaRequest
-	(*v1.BackupRequest)(nil),        // 15: vasterline.v1.BackupRequest
-	(*v1.NodeSoftware)(nil),         // 16: vasterline.v1.NodeSoftware
-	(*v1.Violation)(nil),            // 17: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 18: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 19: vasterline.v1.Object
-	(*v1.Token)(nil),                // 20: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 21: vasterline.v1.AuditEntry
+	(*LegacyRevision)(nil),          // 4: vasterline.state.v1.LegacyRevision
+	(*FinishRestore)(nil),           // 5: vasterline.state.v1.FinishRestore
+	(*TokenId)(nil),                 // 6: vasterline.state.v1.TokenId
+	(*Result)(nil),                  // 7: vasterline.state.v1.Result
+	(*Snapshot)(nil),                // 8: vasterline.state.v1.Snapshot
+	(*Backup)(nil),                  // 9: vasterline.state.v1.Backup
+	nil,                             // 10: vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	(*v1.ApplyRequest)(nil),         // 11: vasterline.v1.ApplyRequest
+	(*v1.CreateTokensRequest)(nil),  // 12: vasterline.v1.CreateTokensRequest
+	(*v1.DeleteTokenRequest)(nil),   // 13: vasterline.v1.DeleteTokenRequest
+	(*v1.JoinRequest)(nil),          // 14: vasterline.v1.JoinRequest
+	(*v1.RemoveReplicaRequest)(nil), // 15: vasterline.v1.RemoveReplicaRequest
+	(*v1.BackupRequest)(nil),        // 16: vasterline.v1.BackupRequest
+	(*v1.NodeSoftware)(nil),         // 17: vasterline.v1.NodeSoftware
+	(*v1.Violation)(nil),            // 18: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 19: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 20: vasterline.v1.Object
+	(*v1.Token)(nil),                // 21: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 22: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
-	5,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
-	10, // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
-	11, // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
-	12, // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
-	13, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
-	14, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
+	6,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
+	11, // 1: vasterline.state.v1.Command.apply:type_name -> vasterline.v1.ApplyRequest
+	12, // 2: vasterline.state.v1.Command.create_tokens:type_name -> vasterline.v1.CreateTokensRequest
+	13, // 3: vasterline.state.v1.Command.delete_token:type_name -> vasterline.v1.DeleteTokenRequest
+	14, // 4: vasterline.state.v1.Command.join:type_name -> vasterline.v1.JoinRequest
+	15, // 5: vasterline.state.v1.Command.remove_replica:type_name -> vasterline.v1.RemoveReplicaRequest
 	1,  // 6: vasterline.state.v1.Command.inventory:type_name -> vasterline.state.v1.Inventory
-	4,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
-	15, // 8: vasterline.state.v1.Command.backup:type_name -> vasterline.v1.BackupRequest
-	16, // 9: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
-	17, // 10: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	18, // 11: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	19, // 12: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	20, // 13: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	21, // 14: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	6,  // 15: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	1,  // 16: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
-	2,  // 17: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
-	3,  // 18: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
-	9,  // 19: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 7: vasterline.state.v1.Command.finish_restore:type_name -> vasterline.state.v1.FinishRestore
+	16, // 8: vasterline.state.v1.Command.backup:type_name -> vasterline.v1.BackupRequest
+	17, // 9: vasterline.state.v1.Inventory.nodes:type_name -> vasterline.v1.NodeSoftware
+	2,  // 10: vasterline.state.v1.Restore.backup:type_name -> vasterline.state.v1.PendingRestore
+	4,  // 11: vasterline.state.v1.Restore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
+	4,  // 12: vasterline.state.v1.FinishRestore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
+	18, // 13: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	19, // 14: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	20, // 15: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	21, // 16: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	22, // 17: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	7,  // 18: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 19: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	2,  // 20: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
+	3,  // 21: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
+	10, // 22: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
@@ -1041,7 +1161,7 @@ func file_vasterline_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_state_v1_state_proto_rawDesc), len(file_vasterline_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
