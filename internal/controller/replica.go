@@ -112,9 +112,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		Addresses:   newMember(r.options.Config, 0).Addresses,
 		Listener:    r.endpoint.Listen(transport.ProtocolRaft),
 		GetPeerID:   func(connection net.Conn) uint64 { return transport.GetPeer(connection).NodeID },
-		Dial: func(ctx context.Context, member store.Member) (net.Conn, error) {
-			return r.endpoint.Dial(ctx, transport.ProtocolRaft, member.ID, member.Addresses)
-		},
+		Dial:        r.dialReplica,
 		IsCompatible: func(software *vasterlinev1.Software) bool {
 			return software.GetRulesVersion() >= r.machine.State().Inventory().GetRulesVersion()
 		},
@@ -122,6 +120,14 @@ func (r *Replica) openStore() (*store.Store, error) {
 		HasAllHighWaterMarks: r.areAllPoPsConnected,
 		Logger:               r.options.Logger,
 	})
+}
+
+func (r *Replica) dialReplica(ctx context.Context, member store.Member) (net.Conn, error) {
+	conn, err := r.endpoint.Dial(ctx, transport.ProtocolRaft, member.ID, member.Addresses)
+	if mismatch, ok := errors.AsType[*transport.IdentityError](err); ok && mismatch.Actual.Role == pki.RoleController {
+		return nil, &store.UnexpectedReplicaError{ID: mismatch.Actual.NodeID, ExpectedID: member.ID}
+	}
+	return conn, err
 }
 
 // Run serves until ctx ends or a component fails.

@@ -1,7 +1,11 @@
 package controller_test
 
 import (
+	"context"
+	"errors"
+	"os"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -42,4 +46,25 @@ func TestRestoresOnDifferentHostsShareNoVersionOrID(t *testing.T) {
 		previous, tenantIDs[listed.Objects[0].GetTenant().Id] = listed, true
 	}
 	require.Greater(t, len(tenantIDs), 1) // The first IDs are random: all three are equal once in 2^46 runs.
+}
+
+func TestOldReplicaStopsIfTheRestoredOneWasReplacedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 2)
+	content, err := cluster.NewClient().Backup(t.Context())
+	require.NoError(t, err)
+	backup, err := backupfile.Decode(content)
+	require.NoError(t, err)
+	old, restored := cluster.Replicas[0], cluster.Replicas[1]
+	old.Stop()
+	restored.Stop()
+	backup.ReplicaNodeIDs[restored.Config.Name] = 99
+	require.NoError(t, errors.Join(os.RemoveAll(restored.Config.DataDirectory), os.RemoveAll(restored.Config.CredentialsDirectory)))
+	_, err = controller.InitFromBackup(restored.Config, backup, false)
+	require.NoError(t, err)
+	restored.Start()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorContains(t, old.Open().Run(ctx), "the cluster was restored to generation 1")
 }

@@ -84,6 +84,9 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	if proofErr != nil {
 		return nil, proofErr
 	}
+	if err := s.confirmPublication(ctx, result.GetSummary().GetRevision()); err != nil { // The join may have revoked a key.
+		return nil, err
+	}
 	if site := object.GetSite(); site != nil {
 		response.Id, response.Assignment = site.Id, state.BuildAssignment(site)
 		response.Assignment.Routes = state.ListRoutes(site)

@@ -106,6 +106,9 @@ func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *sta
 	// a handler that derives a secret or an effect from a replay must authenticate the caller itself.
 	_, _, err = s.readLocalState(ctx, roles)
 	if result := s.Machine.FindResult(command); result != nil {
+		if err := s.Store.ConfirmAppliedWrites(ctx); err != nil {
+			return nil, err
+		}
 		return config.UnpackResult(command, result)
 	}
 	if err != nil {

@@ -69,8 +69,8 @@ func newReplica(t testing.TB, name string) *Replica {
 	return &Replica{Config: config, t: t}
 }
 
-// Start runs a stopped replica.
-func (r *Replica) Start() {
+// Open loads a stopped replica. The caller must run it.
+func (r *Replica) Open() *controller.Replica {
 	credentials, err := pki.LoadCredentials(r.Config.CredentialsDirectory)
 	require.NoError(r.t, err)
 	replica, err := controller.New(controller.Options{
@@ -78,6 +78,12 @@ func (r *Replica) Start() {
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(r.t, err)
+	return replica
+}
+
+// Start runs a stopped replica.
+func (r *Replica) Start() {
+	replica := r.Open()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- replica.Run(ctx) }()

@@ -62,7 +62,7 @@ func SelectGeneration(directories Directories, backupGeneration uint8) (uint8, e
 func (d *disk) selectGeneration(stored marker, backupGeneration uint8) (uint8, error) {
 	cluster, _, _, logErr := d.replayLog()
 	supersedingGeneration, err := d.readSupersedingGeneration()
-	highest := max(backupGeneration, stored.Generation, cluster.getHighestGeneration(), supersedingGeneration)
+	highest := max(backupGeneration, stored.Generation, cluster.getHighestGeneration(), supersedingGeneration.Generation)
 	if highest == math.MaxUint8 {
 		return 0, fmt.Errorf("cannot restore: generation %d is the limit", highest)
 	}
@@ -80,8 +80,9 @@ func (d *disk) storeSeed(seed Seed) error {
 		return err
 	}
 	d.clearMemory()
-	snapshot := buildSnapshot(first, first, clusterState{Generation: seed.Generation, FirstRevision: seed.FirstRevision, Membership: members}, seed.State)
-	batch := diskBatch{marker: newMarker(seed.Generation), messages: []*raftpb.Message{{Snapshot: snapshot, Term: &first, Commit: &first}}}
+	generation := generationID{seed.Generation, seed.FirstRevision}
+	snapshot := buildSnapshot(first, first, clusterState{generationID: generation, Membership: members}, seed.State)
+	batch := diskBatch{marker: newMarker(generation), messages: []*raftpb.Message{{Snapshot: snapshot, Term: &first, Commit: &first}}}
 	batch.marker.IsComplete = true
 	return d.storeBatch(batch)
 }
@@ -155,10 +156,10 @@ func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 	switch supersedingGeneration, err := d.readSupersedingGeneration(); {
 	case err != nil:
 		return err.Error()
-	case cluster.Generation < supersedingGeneration:
-		return fmt.Sprintf("the cluster was restored to generation %d without it", supersedingGeneration)
-	case cluster.Generation < stored.Generation:
-		return fmt.Sprintf("%s has generation %d, expected %d", d.getLogPath(), cluster.Generation, stored.Generation)
+	case cluster.isBefore(supersedingGeneration):
+		return fmt.Sprintf("the cluster was restored to %s without it", supersedingGeneration.formatGeneration())
+	case cluster.isBefore(stored.generationID):
+		return fmt.Sprintf("%s has %s, expected %s", d.getLogPath(), cluster.formatGeneration(), stored.formatGeneration())
 	case isBehind && d.hasInvalidTail:
 		return fmt.Sprintf("%s is corrupt after index %d, expected entries up to index %d", d.getLogPath(), d.position.LogIndex, stored.Floor.LogIndex)
 	case isBehind:
@@ -169,6 +170,8 @@ func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 		return d.markerFile.Name() + " is a copy, which may be old"
 	case cluster.Fence != nil:
 		return "the cluster is fenced"
+	case stored.LacksWrites:
+		return "its log has diverged from that of a leader with other writes"
 	}
 	return ""
 }

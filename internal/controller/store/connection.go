@@ -32,8 +32,8 @@ const (
 
 // hello lets a replica with an empty or old log find the current members.
 type hello struct {
-	BootID     uint64                 `json:"boot_id"`
-	Generation uint8                  `json:"generation"`
+	BootID uint64 `json:"boot_id"`
+	generationID
 	Membership membership             `json:"membership"`
 	Software   *vasterlinev1.Software `json:"software,omitempty"`
 	Summary    *logSummary            `json:"summary,omitempty"`
@@ -47,7 +47,7 @@ type hello struct {
 
 func (s *Store) storeHello(members membership) {
 	s.hello.Store(&hello{
-		BootID: s.bootID, Generation: s.marker.Generation, Membership: members, Software: s.options.Software,
+		BootID: s.bootID, generationID: s.marker.generationID, Membership: members, Software: s.options.Software,
 		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport, ExpectsBootID: true,
 	})
 }
@@ -56,7 +56,7 @@ func (s *Store) storeHello(members membership) {
 type frameHeader struct {
 	Position     position // the sender's durable position
 	Record       position // the highest position that the recipient has reported to the sender
-	CommitIndex  uint64
+	CommitIndex  uint64   // the sender's durable one, except from version 0.2.0 and earlier
 	IsRecovering bool
 	IsEligible   bool
 }
@@ -122,6 +122,7 @@ func (s *Store) runSender(ctx context.Context, member Member, c *sender) error {
 	conn, err := s.options.Dial(dialContext, member)
 	cancelDial()
 	if err != nil {
+		s.greetUnexpectedReplica(member, err)
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -140,11 +140,17 @@ func (s *Store) tickDivergence() {
 			s.updateSummary(p)
 		}
 	}
+	if s.state == StateFollower || s.endLeadership != nil {
+		s.setLacksWrites(false)
+	}
 	leader := s.findNoticeSender()
 	if leader == nil || s.appliedIndex != s.node.BasicStatus().GetCommit() {
 		return
 	}
 	own, other := s.cluster, leader.receivedSummary.Notice.Cluster
+	if !own.History.reflectsEntry(leader.receivedSummary.getLastAcceptedWrite()) {
+		s.setLacksWrites(true)
+	}
 	switch {
 	case other.History.containsEntry(own.History.Last):
 		// The notice concerns a log that was already discarded.
@@ -159,6 +165,23 @@ func (s *Store) tickDivergence() {
 		leader.includedWrite = other.History.LastWrite
 		s.updateSummary(leader)
 	}
+}
+
+func (s *Store) setLacksWrites(lacksWrites bool) {
+	if s.marker.LacksWrites != lacksWrites {
+		s.marker.LacksWrites, s.nextBatch.isMarkerDirty = lacksWrites, true
+	}
+}
+
+// canReturnWritesTo reports whether a diverged peer should lead instead of this replica, which cannot commit. The peer
+// differs only by rejected commands, which it must not discard. As the leader, it fences the cluster and adopts this state.
+func (s *Store) canReturnWritesTo(p *peer) bool {
+	if !p.isDiverged || !s.isDiskIdle() || s.node.HasReady() || s.hasMajority(func(p *peer) bool { return !p.isDiverged }) {
+		return false
+	}
+	committed := s.replayCluster(s.storedCommitIndex).History
+	return committed.LastWrite == s.replayCluster(math.MaxUint64).History.LastWrite &&
+		committed.reflectsEntry(p.receivedSummary.getLastAcceptedWrite()) && !committed.reflectsEntry(p.receivedSummary.LastWrite)
 }
 
 // hasEveryStoredWrite reports whether a diverged peer has shown that this log's further entries hold no write.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"testing"
@@ -83,6 +84,8 @@ func (c *rolledBackCluster) requireRepair() {
 		c.startReplicas(id)
 	}
 	c.requireValues(c.ids, c.expected...)
+	c.killReplicas(c.ids...)
+	require.NoError(c.t, WriteOfflineBackup(c.getDirectories(c.holder), &listMachine{}, io.Discard))
 }
 
 func TestReturningReplicaRestoresLostWrites(t *testing.T) {
@@ -140,9 +143,7 @@ func TestConflictingWritesStopServiceAndAreAllKept(t *testing.T) {
 		c.killReplicas(c.ids...)
 		for id, expected := range map[uint64][]string{c.holder: c.expected, leader: {"common", "x", "y", "z"}} {
 			machine := &listMachine{}
-			if err := WriteOfflineBackup(c.getDirectories(id), machine, new(bytes.Buffer)); err != nil {
-				require.ErrorIs(t, err, ErrIncompleteBackup) // The side that leads has stored the fence.
-			}
+			require.ErrorIs(t, WriteOfflineBackup(c.getDirectories(id), machine, new(bytes.Buffer)), ErrIncompleteBackup)
 			require.Equal(t, expected, machine.getValues())
 		}
 	})

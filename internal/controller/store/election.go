@@ -179,7 +179,7 @@ func (s *Store) updateState() {
 	if isLeading && term > s.leadershipTerm && s.options.OnLeadership != nil {
 		s.beginLeadership(term)
 	}
-	isDrained := state == StateFollower && len(s.submitted)+len(s.queued) == 0
+	isDrained := state == StateFollower && len(s.submitted)+len(s.queued)+len(s.unconfirmed) == 0
 	if s.isStopping() && (isDrained || !s.isServing() || !time.Now().Before(s.shutdownDeadline)) {
 		s.stop(errStopped)
 	}

@@ -41,12 +41,14 @@ func (p *position) raiseTo(other position) bool {
 
 // marker is the state that a replica keeps outside its data directory to detect rollbacks.
 type marker struct {
-	Sequence   uint64 `json:"sequence"`
-	Generation uint8  `json:"generation"`
+	Sequence uint64 `json:"sequence"`
+	generationID
 	// Floor is the position that the log must reach before the replica votes or answers.
 	Floor position `json:"floor"`
 	// IsComplete is false while Floor may be too low, because the marker itself was lost or rolled back.
 	IsComplete bool `json:"is_complete"`
+	// LacksWrites is set from a leader's notice that shows a write which this log lacks, until the replica serves again.
+	LacksWrites bool `json:"lacks_writes,omitempty"`
 	// Peers holds the highest position that each other member has reported.
 	Peers map[uint64]position `json:"peers"`
 	// FileID identifies the file that this marker was written to. In another file it is a copy, which may be old.
@@ -55,8 +57,8 @@ type marker struct {
 	SequenceFileID string `json:"sequence_file_id,omitempty"`
 }
 
-func newMarker(generation uint8) marker {
-	return marker{Generation: generation, Peers: map[uint64]position{}}
+func newMarker(generation generationID) marker {
+	return marker{generationID: generation, Peers: map[uint64]position{}}
 }
 
 func (m marker) clone() marker {
@@ -70,7 +72,7 @@ const markerSlotSize = 4096
 
 // readMarker returns the newest valid marker, or an incomplete one if the file has none.
 func readMarker(file *os.File) (marker, error) {
-	newest := newMarker(0)
+	newest := newMarker(generationID{})
 	for slot := range int64(2) {
 		_, payload, err := new(recordChain).readRecord(io.NewSectionReader(file, slot*markerSlotSize, markerSlotSize))
 		if errors.Is(err, errCorrupt) {
@@ -79,7 +81,7 @@ func readMarker(file *os.File) (marker, error) {
 		if err != nil {
 			return marker{}, err
 		}
-		stored := newMarker(0)
+		stored := newMarker(generationID{})
 		if err := json.Unmarshal(payload, &stored); err != nil {
 			return marker{}, err
 		}

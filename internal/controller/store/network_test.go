@@ -23,6 +23,8 @@ type testNetwork struct {
 	isCut     map[[2]uint64]bool
 	// addresses is set, by ID, for the replicas that can be dialed only at those.
 	addresses sync.Map
+	// answeringIDs maps the ID of a member to that of another replica at its address.
+	answeringIDs sync.Map
 }
 
 func (n *testNetwork) getAddresses(id uint64) []string {
@@ -71,6 +73,9 @@ func (n *testNetwork) openListener(id uint64) net.Listener {
 func (n *testNetwork) dialReplica(ctx context.Context, from, to uint64) (net.Conn, error) {
 	if err := ctxtime.Sleep(ctx, 2*n.getDelay(from, to)); err != nil {
 		return nil, err
+	}
+	if id, ok := n.answeringIDs.Load(to); ok {
+		return nil, &UnexpectedReplicaError{ID: id.(uint64), ExpectedID: to}
 	}
 	n.mutex.Lock()
 	listener := n.listeners[to]

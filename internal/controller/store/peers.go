@@ -91,7 +91,11 @@ func (s *Store) updatePeers(candidate membership) {
 	for id, p := range s.peers {
 		if _, isMember := members[id]; !isMember {
 			s.sendFrame(p, nil) // This delivers the new membership.
-			time.AfterFunc(contactTimeout, p.stopSenders)
+			s.removedPeers[p] = true
+			time.AfterFunc(contactTimeout, func() {
+				p.stopSenders()
+				s.postEvent(func() { delete(s.removedPeers, p) })
+			})
 			delete(s.peers, id)
 		}
 	}
@@ -164,14 +168,15 @@ func (s *Store) buildFrameHeader(recipientID uint64) frameHeader {
 	return frameHeader{
 		Position:     s.position,
 		Record:       s.marker.Peers[recipientID],
-		CommitIndex:  s.node.BasicStatus().GetCommit(),
+		CommitIndex:  s.storedCommitIndex,
 		IsRecovering: s.isRecovering(),
 		IsEligible:   s.isEligible(),
 	}
 }
 
 func (s *Store) receiveHello(id uint64, received *hello) {
-	if !s.checkGeneration(received.Generation) {
+	if !s.checkGeneration(received.generationID) {
+		s.announceGeneration(id, received)
 		return
 	}
 	s.updatePeers(received.Membership)
@@ -196,10 +201,8 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 
 func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 	p, message := s.peers[id], received.message
-	if p == nil && origin.Generation < s.marker.Generation {
+	if p == nil || origin.generationID != s.marker.generationID {
 		s.announceGeneration(id, origin)
-	}
-	if p == nil || origin.Generation != s.marker.Generation {
 		return
 	}
 	if p.frameBootID != 0 && p.frameBootID != origin.BootID && time.Since(p.bootTime) > lateFrameTimeout {

@@ -20,6 +20,9 @@ type proposal struct {
 
 	header   entryHeader
 	lastSent time.Time
+	// index and result are those of the applied entry.
+	index  uint64
+	result any
 }
 
 // Propose replicates a command and returns the result of the local machine's Apply. A write that is
@@ -105,10 +108,15 @@ func (s *Store) finishProposal(p *proposal, result outcome) {
 	p.done <- result
 }
 
-func (s *Store) completeProposals(effects []effect) {
-	for _, effect := range effects {
-		if p := s.submitted[effect.header.Sequence]; p != nil && effect.header.BootID == s.bootID {
+func (s *Store) completeProposals(entries []*raftpb.Entry, effects []effect) {
+	for i, effect := range effects {
+		switch p := s.submitted[effect.header.Sequence]; {
+		case p == nil || effect.header.BootID != s.bootID:
+		case effect.write == entryID{}:
 			s.finishProposal(p, effect.outcome)
+		default:
+			delete(s.submitted, p.header.Sequence)
+			p.index, p.result, s.unconfirmed = entries[i].GetIndex(), effect.outcome.result, append(s.unconfirmed, p)
 		}
 	}
 }

@@ -70,6 +70,7 @@ func (s *Store) startDiskBatch() {
 
 func (s *Store) finishDiskBatch(batch diskBatch, responses []*raftpb.Message) {
 	s.diskDeadline = time.Time{}
+	previousCommitIndex := s.storedCommitIndex
 	s.updatePosition()
 	for _, message := range batch.messages {
 		if !raft.IsEmptySnap(message.Snapshot) {
@@ -78,6 +79,9 @@ func (s *Store) finishDiskBatch(batch diskBatch, responses []*raftpb.Message) {
 	}
 	for _, response := range responses {
 		s.sendMessage(response)
+	}
+	if s.storedCommitIndex > previousCommitIndex {
+		s.announceCommitIndex(responses)
 	}
 }
 
@@ -137,7 +141,7 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 			}
 		}
 		s.postEvent(func() {
-			s.completeProposals(effects)
+			s.completeProposals(message.Entries, effects)
 			s.updateLastAcceptedWrite(effects)
 			s.setApplied(last.GetTerm(), last.GetIndex())
 			for _, response := range message.Responses {

@@ -68,7 +68,7 @@ func FuzzDecoders(f *testing.F) {
 		_, _ = new(clusterState).applyEntry(&raftpb.Entry{Data: data, Type: raftpb.EntryConfChange.Enum()})
 		if seed, err := ReadBackup(bytes.NewReader(data)); err == nil {
 			var encoded bytes.Buffer
-			require.NoError(t, encodeBackup(&encoded, clusterState{Generation: seed.Generation}, func() ([]byte, error) { return seed.State, nil }))
+			require.NoError(t, encodeBackup(&encoded, clusterState{generationID: generationID{Generation: seed.Generation}}, func() ([]byte, error) { return seed.State, nil }))
 			require.True(t, bytes.HasPrefix(data, encoded.Bytes()))
 		}
 	})

@@ -25,14 +25,14 @@ func (s *Store) checkMarker() error {
 	if err != nil {
 		return err
 	}
-	if cluster.Generation > s.marker.Generation {
-		s.marker = newMarker(cluster.Generation)
+	if s.marker.isBefore(cluster.generationID) {
+		s.marker = newMarker(cluster.generationID)
 	}
-	if cluster.Generation < s.marker.Generation && !raft.IsEmptySnap(snapshot) {
+	if cluster.isBefore(s.marker.generationID) && !raft.IsEmptySnap(snapshot) {
 		if err := s.disk.preserveLog(previousLogFileName); err != nil {
 			return err
 		}
-		s.disk.clearMemory() // Terms and indexes of different generations are unrelated.
+		s.disk.clearMemory()
 	}
 	if s.isMarkerCopied() {
 		s.options.Logger.Warn("the rollback marker is a copy: this replica votes only after it has heard from the other voters")
@@ -97,8 +97,8 @@ func (s *Store) admitMessage(sender *peer, message *raftpb.Message) bool {
 	if isTermUnknown || s.isDiskStalled() || message.GetFrom() != sender.member.ID || message.GetTo() != s.options.ID {
 		return false
 	}
-	if kind := message.GetType(); (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && s.hasEveryStoredWrite(sender) {
-		message.LogTerm = message.Term // Raft would prefer this log, which is ahead only by elections that a rollback erased.
+	if kind := message.GetType(); (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && (s.hasEveryStoredWrite(sender) || s.canReturnWritesTo(sender)) {
+		message.LogTerm = message.Term // Raft would prefer this log, whose last term a rollback has erased.
 	}
 	switch floor := s.marker.Floor; message.GetType() {
 	case raftpb.MsgVote:

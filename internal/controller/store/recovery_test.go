@@ -162,6 +162,7 @@ func TestHighWaterMarkFencesARolledBackCluster(t *testing.T) {
 			paths = append(paths, c.getMarkerPath(id), c.getLogPath(id))
 		}
 		rollBack := c.copyFiles(paths...)
+		c.getReplica(followers[0]).pauseFor(2 * tickInterval)
 		c.writeValues(leader, "b")
 		highWaterMark := HighWaterMark{Term: c.getReplica(leader).Status().Term, Revision: 2}
 		require.EqualValues(t, 1, c.getReplica(followers[0]).machine.Revision())

@@ -71,16 +71,7 @@ func TestRejectedCommandCausesNoConflict(t *testing.T) {
 		c.startReplicas(c.others...)
 		leader, _ := c.waitForLeader(c.others...)
 		c.writeValues(leader, rejectedCommand)
-		if c.highWaterMark.Term < c.getReplica(leader).Status().Term {
-			c.requireRepair()
-			return
-		}
-		// The holder can win the next election, and the others would have to discard the rejection.
-		c.startReplicas(c.holder)
-		time.Sleep(15 * time.Second)
-		read := runRead(t.Context(), c.getReplica(leader))
-		require.True(t, read.err != nil || slices.Equal(c.expected, read.values), "read %v", read.values)
-		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Nondeterministic, func(t require.TestingT) { require.NoError(t, read.err) })
+		c.requireRepair()
 	})
 }
 
@@ -95,15 +86,42 @@ func TestRevertedVolumeCausesNoStaleRead(t *testing.T) {
 }
 
 func TestWriteReturnsAfterAPowerLossAtItsCommit(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		c := cluster.loseChange(func(holder uint64) { cluster.writeValues(holder, "lost") })
-		c.startReplicas(c.holder)
-		c.waitForLeader()
-		read := runRead(t.Context(), c.getReplica(c.holder))
-		require.NoError(t, read.err)
-		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Deterministic, func(t require.TestingT) {
-			require.Equal(t, c.expected, read.values)
+	for index := range 8 {
+		isLeaderReverted, writerIndex, replicaCount := index&1 != 0, index>>1&1, 3+index>>2*2
+		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(_ *testing.T, c *testCluster) {
+			leader, followers := c.waitForLeader()
+			c.writeValues(leader, "common")
+			time.Sleep(2 * retryInterval)
+			ids := slices.Insert(followers, 1, leader)
+			if isLeaderReverted {
+				ids[0], ids[1] = ids[1], ids[0]
+			}
+			majority, lagging := ids[:replicaCount/2+1], ids[replicaCount/2+1:]
+			rollBack := c.copyFiles(c.getMarkerPath(ids[0]), c.getLogPath(ids[0]))
+			c.killReplicas(lagging...)
+			c.writeValues(ids[writerIndex], "lost")
+			c.cutPower(majority...)
+			rollBack()
+			c.leaderships.Clear()
+			others := append([]uint64{ids[0]}, lagging...)
+			c.startReplicas(others...)
+			c.waitForLeader(others...)
+			c.startReplicas(majority[2:]...)
+			(&rolledBackCluster{testCluster: c, holder: ids[1], expected: []string{"common", "lost"}}).requireRepair()
 		})
+	}
+}
+
+func TestWriteWhoseCommitOneReplicaHasStoredIsNotConfirmed(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader, followers := c.waitForLeader()
+		c.writeValues(leader, "a")
+		require.NoError(t, c.getReplica(leader).ConfirmAppliedWrites(t.Context()))
+		time.AfterFunc(50*time.Millisecond, func() { c.cutBothWays(leader, followers...) }) // Only the leader knows of the commit.
+		require.ErrorIs(t, c.proposeValue(leader, "b"), ErrUnknownOutcome)
+		require.Equal(t, []string{"a", "b"}, c.getReplica(leader).machine.getValues())
+		c.killReplicas(followers...)
+		require.ErrorIs(t, c.getReplica(leader).ConfirmAppliedWrites(t.Context()), ErrUnknownOutcome)
 	})
 }
 

@@ -23,10 +23,11 @@ const (
 
 // requests holds the callers that wait in Propose and Barrier.
 type requests struct {
-	sequence  uint64
-	queued    []*proposal          // in no log, so they can still be refused
-	submitted map[uint64]*proposal // by sequence
-	reads     []*read
+	sequence    uint64
+	queued      []*proposal          // in no log, so they can still be refused
+	submitted   map[uint64]*proposal // by sequence
+	unconfirmed []*proposal          // applied; see confirmation.go
+	reads       []*read
 
 	hasNewReads  bool
 	lastReadSent time.Time
@@ -122,6 +123,13 @@ func (s *Store) expireRequests() {
 	}
 	s.queued = slices.DeleteFunc(s.queued, func(p *proposal) bool { return refuseIfExpired(&p.request) })
 	s.reads = slices.DeleteFunc(s.reads, func(r *read) bool { return refuseIfExpired(&r.request) })
+	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(p *proposal) bool {
+		isExpired := !s.isServing() || p.isExpired()
+		if isExpired {
+			s.abandonProposal(p, s.describeFailure())
+		}
+		return isExpired
+	})
 	for _, p := range s.submitted {
 		if !s.isServing() || p.isExpired() {
 			s.abandonProposal(p, s.describeFailure())

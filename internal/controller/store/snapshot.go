@@ -18,11 +18,9 @@ const (
 
 // clusterState is the part of the replicated state that belongs to the store.
 type clusterState struct {
-	Generation uint8      `json:"generation"`
+	generationID
 	Membership membership `json:"membership"`
 	History    history    `json:"history"`
-	// FirstRevision is that of the Seed.
-	FirstRevision uint64 `json:"first_revision,omitempty"`
 	// Fence is nil unless the cluster has lost data.
 	Fence *fence `json:"fence,omitempty"`
 }

@@ -11,7 +11,7 @@ func (s *Store) publishStatus() {
 	basic := s.node.BasicStatus()
 	status := &Status{
 		ID: s.options.ID, State: s.state, Generation: s.marker.Generation, Term: basic.GetTerm(),
-		LeaderID: basic.Lead, CommitIndex: basic.GetCommit(), AppliedIndex: s.appliedIndex,
+		LeaderID: basic.Lead, CommitIndex: basic.GetCommit(), AppliedIndex: s.appliedIndex, confirmedIndex: s.computeConfirmedIndex(),
 	}
 	if s.cluster.Fence != nil && s.isServing() {
 		status.State = StateFenced // Raft continues, so that every replica learns of the fence.

@@ -34,13 +34,15 @@ type Store struct {
 	stop     context.CancelCauseFunc
 
 	highWaterMarks
-	// generationAnnouncements has the IDs for which announceGeneration is running.
-	generationAnnouncements sync.Map
+	// singleHellos has the IDs for which sendSingleHello is running.
+	singleHellos sync.Map
 
 	// The remaining fields belong to the event loop.
 	node  *raft.RawNode
 	state State
 	peers map[uint64]*peer
+	// removedPeers are still connected, so that they learn when their removal is stored as committed.
+	removedPeers map[*peer]bool
 
 	marker   marker
 	position position // the durable position
@@ -85,7 +87,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{
 		options: options, bootID: rand.Uint64() | 1, disk: disk, marker: stored, metrics: newMetrics(),
-		events: make(chan func(), 1024), peers: map[uint64]*peer{}, compactionSize: defaultCompactionSize,
+		events: make(chan func(), 1024), peers: map[uint64]*peer{}, removedPeers: map[*peer]bool{}, compactionSize: defaultCompactionSize,
 		state: StateStopped, requests: requests{submitted: map[uint64]*proposal{}}, probeReport: probeReport{},
 	}
 	if err := s.loadState(); err != nil {
@@ -180,6 +182,7 @@ func (s *Store) runEventLoop(machineTasks chan<- func()) {
 	defer ticker.Stop()
 	for tickCount := 0; s.lifetime.Err() == nil; {
 		s.checkPeerLogs()
+		s.acknowledgeConfirmedWrites()
 		s.updateState()
 		s.submitProposals()
 		s.submitReads()

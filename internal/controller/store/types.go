@@ -6,6 +6,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -27,6 +28,13 @@ var (
 	// ErrFenced accompanies ErrRefused after a PoP or a replica has proven that the cluster lost data.
 	ErrFenced = errors.New("a majority of replicas lost acknowledged data")
 )
+
+// UnexpectedReplicaError is the error of Options.Dial if another replica of the cluster has answered.
+type UnexpectedReplicaError struct{ ID, ExpectedID uint64 }
+
+func (e *UnexpectedReplicaError) Error() string {
+	return fmt.Sprintf("the replica at this address has node ID %d, expected %d", e.ID, e.ExpectedID)
+}
 
 // StateMachine is the replicated state. The store calls Apply, Snapshot and Restore from one goroutine.
 type StateMachine interface {
@@ -142,6 +150,8 @@ type Status struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Members      []MemberStatus
+
+	confirmedIndex uint64
 }
 
 // MemberStatus is what a replica last received from a member.
