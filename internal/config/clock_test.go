@@ -8,6 +8,8 @@ import (
 	"vasterline.dev/vasterline/internal/knownbug"
 )
 
+// A command has the median of the replicas' clocks. These tests show a wrong median, as in a cluster of one.
+
 func TestFastClockPrunesNoValidToken(t *testing.T) {
 	c := newTestClient(t)
 	id := NewTokenID(c.mustCreateToken(formatJoinToken("site", "acme-1")).token)

@@ -65,7 +65,8 @@ func (r *Replica) maintainInventory(ctx context.Context) {
 
 // proposeCommand replicates a command of the leader itself, which has no token.
 func (r *Replica) proposeCommand(ctx context.Context, command *statev1.Command) error {
-	command.UnixTimeNs = time.Now().UnixNano()
+	now, _ := r.store.ReadClock()
+	command.UnixTimeNs = now.UnixNano()
 	entry, err := config.EncodeCommand(command)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package controller_test
 import (
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/controllertest"
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/pki"
 )
 
@@ -54,33 +56,75 @@ func TestConcurrentDuplicatesOfARemovalSucceed(t *testing.T) {
 	assert.Equal(t, 1, countAuditedReplicaChanges(t, admin, "delete"))
 }
 
-func TestRefusedReplicaJoinKeepsItsToken(t *testing.T) {
-	t.Parallel()
-	const maxReplicaCount = 9
-	cluster := controllertest.StartCluster(t, 1)
-	admin := cluster.NewClient()
-	joinReplica := func(token *vasterlinev1.JoinToken) error {
-		_, publicKey, err := pki.GenerateKey()
-		require.NoError(t, err)
-		// The replica never starts, and this socket absorbs the leader's dials.
-		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { socket.Close() })
-		address := socket.LocalAddr().String()
-		_, err = client.Join(t.Context(), token, &vasterlinev1.JoinRequest{
-			TlsPublicKey: publicKey, Replica: &vasterlinev1.Replica{ApiAddress: address, Addresses: []string{address}},
-		})
+const maxReplicaCount = 9
+
+func joinStoppedReplica(t *testing.T, token *vasterlinev1.JoinToken) error {
+	_, publicKey, err := pki.GenerateKey()
+	if err != nil {
 		return err
 	}
+	// The replica never starts, and this socket absorbs the leader's dials.
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	t.Cleanup(func() { socket.Close() })
+	address := socket.LocalAddr().String()
+	_, err = client.Join(t.Context(), token, &vasterlinev1.JoinRequest{
+		TlsPublicKey: publicKey, Replica: &vasterlinev1.Replica{ApiAddress: address, Addresses: []string{address}},
+	})
+	return err
+}
+
+func TestRefusedReplicaJoinKeepsItsToken(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	admin := cluster.NewClient()
 	for index := 1; index < maxReplicaCount; index++ {
-		require.NoError(t, joinReplica(cluster.CreateJoinToken(vasterlinev1.KindReplica, fmt.Sprint("c", index))))
+		require.NoError(t, joinStoppedReplica(t, cluster.CreateJoinToken(vasterlinev1.KindReplica, fmt.Sprint("c", index))))
 	}
 	token, expectedCount := cluster.CreateJoinToken(vasterlinev1.KindReplica, "surplus"), countAuditedReplicaChanges(t, admin, "create")
-	require.ErrorContains(t, joinReplica(token), "exceeds the limit of 9")
+	require.ErrorContains(t, joinStoppedReplica(t, token), "exceeds the limit of 9")
 	assert.Equal(t, expectedCount, countAuditedReplicaChanges(t, admin, "create"))
 
 	_, err := client.Call(t.Context(), admin.Cluster.RemoveReplica, &vasterlinev1.RemoveReplicaRequest{Name: "c1"})
 	require.NoError(t, err)
-	require.NoError(t, joinReplica(token))
+	require.NoError(t, joinStoppedReplica(t, token))
 	assert.Equal(t, expectedCount+1, countAuditedReplicaChanges(t, admin, "create"))
+}
+
+// raceForLastReplicaSlot sends one join to each of replicas at once, and returns how many used up their tokens.
+func raceForLastReplicaSlot(t *testing.T, cluster *controllertest.Cluster, replicas ...*controllertest.Replica) int {
+	for index := len(cluster.Replicas); index < maxReplicaCount-1; index++ {
+		require.NoError(t, joinStoppedReplica(t, cluster.CreateJoinToken(vasterlinev1.KindReplica, fmt.Sprint("c", index))))
+	}
+	var tokens []*vasterlinev1.JoinToken
+	for index, replica := range replicas {
+		tokens = append(tokens, cluster.CreateJoinToken(vasterlinev1.KindReplica, fmt.Sprint("racer-", index)))
+		tokens[index].Endpoints = []string{replica.Config.APIAdvertise}
+	}
+	previousCount := countAuditedReplicaChanges(t, cluster.NewClient(), "create")
+	var joins sync.WaitGroup
+	for _, token := range tokens {
+		joins.Go(func() {
+			if err := joinStoppedReplica(t, token); err != nil {
+				assert.ErrorContains(t, err, "exceeds the limit of 9")
+			}
+		})
+	}
+	joins.Wait()
+	return countAuditedReplicaChanges(t, cluster.NewClient(), "create") - previousCount
+}
+
+func TestJoinsThatRaceAtOneReplicaUseUpOneToken(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	require.Equal(t, 1, raceForLastReplicaSlot(t, cluster, slices.Repeat(cluster.Replicas, 8)...))
+}
+
+func TestJoinsThatRaceAtDifferentReplicasUseUpOneToken(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	usedCount := raceForLastReplicaSlot(t, cluster, cluster.Replicas...)
+	knownbug.ExpectFailure(t, "journal/bug-refused-membership-change.md", knownbug.Nondeterministic, func(t require.TestingT) { require.Equal(t, 1, usedCount) })
 }

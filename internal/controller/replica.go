@@ -35,13 +35,15 @@ import (
 
 const registrationInterval = 5 * time.Second
 
-// Options configures a Replica. Every field is required.
+// Options configures a Replica. Every field but ReadWallClock is required.
 type Options struct {
 	Config      *nodeconfig.Controller
 	Credentials *pki.Credentials
 	Listen      udpio.ListenFunc
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
+	// ReadWallClock replaces time.Now as the source of the time of tokens and commands.
+	ReadWallClock func() time.Time
 }
 
 // Replica is one controller process.
@@ -118,6 +120,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		},
 		OnLeadership:         r.runLeader,
 		HasAllHighWaterMarks: r.areAllPoPsConnected,
+		ReadWallClock:        r.options.ReadWallClock,
 		Logger:               r.options.Logger,
 	})
 }

@@ -39,7 +39,7 @@ func (s *server) Apply(ctx context.Context, request *connect.Request[vasterlinev
 	if err := state.CheckReplicaFeatures(command); err != nil {
 		return nil, err
 	}
-	preview, err := state.Preview(addCaller(ctx, command))
+	preview, err := state.Preview(s.addCaller(ctx, command))
 	return connect.NewResponse(preview), err
 }
 

@@ -65,6 +65,8 @@ type testReplica struct {
 	handler http.Handler
 	signer  *TokenSigner
 	admin   *vasterlinev1.Token
+	// awaitedRevision is the argument of the last WaitForReceipt.
+	awaitedRevision atomic.Uint64
 }
 
 func startTestReplica(t *testing.T) *testReplica {
@@ -89,7 +91,10 @@ func startTestReplica(t *testing.T) *testReplica {
 	t.Cleanup(goroutines.Wait)
 	r.handler = NewHandler(Options{
 		Store: replicated, Machine: r.machine.Machine, Authority: authority, RootSigner: &TokenSigner{}, Registerer: prometheus.NewRegistry(),
-		WaitForReceipt: func(context.Context, wire.ConfigVersion) bool { return true },
+		WaitForReceipt: func(_ context.Context, version wire.ConfigVersion) bool {
+			r.awaitedRevision.Store(version.Revision)
+			return true
+		},
 	})
 	time.Sleep(time.Minute)
 	return r

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -68,7 +67,8 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 // authorizeLocally checks the caller against this replica's state, which may be stale.
 func (s *server) authorizeLocally(ctx context.Context, roles roleSet) (*config.State, *vasterlinev1.Token, error) {
 	state := s.Machine.State()
-	token, err := state.Authorize(getCaller(ctx).tokenID, time.Now(), roles)
+	_, latest := s.Store.ReadClock()
+	token, err := state.Authorize(getCaller(ctx).tokenID, latest, roles)
 	return state, token, err
 }
 
@@ -89,16 +89,18 @@ func (s *server) readLocalState(ctx context.Context, roles roleSet) (*config.Sta
 	return s.readState(ctx, roles)
 }
 
-func addCaller(ctx context.Context, command *statev1.Command) *statev1.Command {
+// addCaller uses the earliest time, which neither prunes a valid token nor extends a new one. authorizeLocally uses the latest.
+func (s *server) addCaller(ctx context.Context, command *statev1.Command) *statev1.Command {
 	caller := getCaller(ctx)
-	command.Token, command.ClientAddress, command.UnixTimeNs = caller.tokenID, caller.address, time.Now().UnixNano()
+	earliest, _ := s.Store.ReadClock()
+	command.Token, command.ClientAddress, command.UnixTimeNs = caller.tokenID, caller.address, earliest.UnixNano()
 	return command
 }
 
 // proposeCommand replicates a write. The state machine authorizes it; the checks here only keep
 // commands that are certain to fail out of the log.
 func (s *server) proposeCommand(ctx context.Context, roles roleSet, command *statev1.Command) (*statev1.Result, error) {
-	entry, err := config.EncodeCommand(addCaller(ctx, command))
+	entry, err := config.EncodeCommand(s.addCaller(ctx, command))
 	if err != nil {
 		return nil, err
 	}

@@ -45,11 +45,12 @@ type server struct {
 	signer                  *TokenSigner
 	adminTier, nonAdminTier *tier
 	refusals                *prometheus.CounterVec
+	replicaJoinSemaphore    chan struct{}
 }
 
 // NewHandler returns the handler of all services.
 func NewHandler(options Options) http.Handler {
-	s := &server{Options: options, signer: NewTokenSigner(options.Authority)}
+	s := &server{Options: options, signer: NewTokenSigner(options.Authority), replicaJoinSemaphore: make(chan struct{}, 1)}
 	s.refusals = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "vasterline_api_admission_refusals_total",
 		Help: "API requests that were refused before decoding, by result code.",

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +38,9 @@ type Replica struct {
 	Config *nodeconfig.Controller
 	// Stop returns once the replica has stopped.
 	Stop func()
-	t    testing.TB
+	// ClockOffset is the time.Duration by which the wall clock of the replica is ahead.
+	ClockOffset atomic.Int64
+	t           testing.TB
 }
 
 // StartCluster returns once replicaCount replicas vote.
@@ -76,6 +79,7 @@ func (r *Replica) Open() *controller.Replica {
 	replica, err := controller.New(controller.Options{
 		Config: r.Config, Credentials: credentials, Listen: udpio.Listen,
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(r.ClockOffset.Load())) },
 	})
 	require.NoError(r.t, err)
 	return replica

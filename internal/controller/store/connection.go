@@ -41,6 +41,9 @@ type hello struct {
 	IsUnconfirmedCopy bool        `json:"is_unconfirmed_copy,omitempty"`
 	Addresses         []string    `json:"addresses,omitempty"`
 	ProbeReport       probeReport `json:"probe_report"`
+	// UnixTimeNs is the sender's wall clock when it wrote the hello. Both sides keep it in clock.
+	UnixTimeNs int64 `json:"unix_time_ns,omitempty"`
+	clock      clockSample
 	// ExpectsBootID is false from version 0.2.0, which takes any reply for a failure.
 	ExpectsBootID bool `json:"expects_boot_id,omitempty"`
 }
@@ -49,6 +52,7 @@ func (s *Store) storeHello(members membership) {
 	s.hello.Store(&hello{
 		BootID: s.bootID, generationID: s.marker.generationID, Membership: members, Software: s.options.Software,
 		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport, ExpectsBootID: true,
+		clock: clockSample{s.readWallClock().UnixNano(), time.Now()},
 	})
 }
 
@@ -176,7 +180,7 @@ func (w *frameWriter) writeFrame(current *hello, f frame) error {
 	if current != w.lastHello || f.summary != w.lastSummary {
 		w.lastHello, w.lastSummary = current, f.summary
 		complete := *current
-		complete.Summary = f.summary
+		complete.Summary, complete.UnixTimeNs = f.summary, current.clock.estimateUnixTimeNs()
 		if err := w.chain.writeRecord(w.writer, recordHello, encodeJSON(complete)); err != nil {
 			return err
 		}
@@ -243,7 +247,9 @@ func (s *Store) receiveRecords(id uint64, conn io.ReadWriter) error {
 					return err
 				}
 			}
-			lastHello = received
+			if lastHello = received; received.UnixTimeNs != 0 {
+				received.clock = clockSample{received.UnixTimeNs, time.Now()}
+			}
 			s.postEvent(func() { s.receiveHello(id, received) })
 		case kind == recordFrame && lastHello != nil:
 			received, err := decodeFrame(payload)

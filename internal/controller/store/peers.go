@@ -36,6 +36,7 @@ type peer struct {
 
 	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
+	clock       clockSample // also from there, because a large entry can delay a hello on the other
 	lastContact time.Time
 	lastResend  time.Time
 	progress    progress
@@ -216,7 +217,7 @@ func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 			s.updateSummary(p)
 		}
 		p.receiveSummary(received.summary)
-		p.header, p.lastContact = received.header, time.Now()
+		p.header, p.clock, p.lastContact = received.header, origin.clock, time.Now()
 	}
 	s.checkPeerRecord(p, received.header)
 	if message == nil {

@@ -29,7 +29,7 @@ func (s *Store) publishStatus() {
 		status.Members = append(status.Members, MemberStatus{
 			Member: member, IsReachable: p.isReachable(), IsRecovering: p.header.IsRecovering, IsCopied: time.Since(p.copyTime) < contactTimeout,
 			LastIndex: p.header.Position.LogIndex, LastContact: p.lastContact, Software: p.software,
-			IsStalled: p.isStalled() || member.ID == s.options.ID && s.isDiskStalled(), header: p.header, probeReport: p.probeReport,
+			IsStalled: p.isStalled() || member.ID == s.options.ID && s.isDiskStalled(), header: p.header, probeReport: p.probeReport, clock: p.clock,
 		})
 	}
 	s.status.Store(status)

@@ -217,6 +217,7 @@ func (s *Store) handleTick(tickCount int) {
 	s.tickElection()
 	s.tickDivergence()
 	s.tickProgress()
+	s.tickClock()
 	s.updateProbeReport()
 	s.expireRequests()
 	if tickCount%heartbeatTicks == 0 {

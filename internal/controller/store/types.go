@@ -96,7 +96,8 @@ type HighWaterMark struct {
 // WriteID identifies a committed write, and with it all earlier ones.
 type WriteID entryID
 
-// Options configures a replica. IsRejection, Software, IsCompatible, Addresses, OnLeadership and HasAllHighWaterMarks are optional.
+// Options configures a replica. IsRejection, Software, IsCompatible, Addresses, OnLeadership, HasAllHighWaterMarks and
+// ReadWallClock are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
@@ -120,7 +121,9 @@ type Options struct {
 	OnLeadership func(context.Context, Leadership)
 	// HasAllHighWaterMarks reports whether every PoP has been passed to ObserveHighWaterMark. It must not block.
 	HasAllHighWaterMarks func() bool
-	Logger               *slog.Logger
+	// ReadWallClock replaces time.Now in ReadClock.
+	ReadWallClock func() time.Time
+	Logger        *slog.Logger
 }
 
 // State is the role of a replica, or the reason why it has none.
@@ -167,4 +170,5 @@ type MemberStatus struct {
 
 	header      frameHeader
 	probeReport probeReport
+	clock       clockSample // zero for this replica
 }
