@@ -26,6 +26,8 @@ type logSummary struct {
 	Notice *divergenceNotice `json:"notice,omitempty"`
 	// IncludedWrite answers a notice whose sender is the one that lacks writes: this log includes its last write.
 	IncludedWrite entryID `json:"included_write,omitzero"`
+	// RequestsLeadership asks the replicas whose last write is IncludedWrite to elect the sender, and then to take its log.
+	RequestsLeadership bool `json:"requests_leadership,omitempty"`
 }
 
 func (l *logSummary) getLastAcceptedWrite() entryID { return cmp.Or(l.LastAcceptedWrite, l.LastWrite) }
@@ -65,7 +67,7 @@ func (s *Store) updateSummary(p *peer) {
 		summary.LastAcceptedWrite = s.lastAcceptedWrite
 	}
 	if committed.reflectsEntry(p.includedWrite) { // The log may have been discarded since.
-		summary.IncludedWrite = p.includedWrite
+		summary.IncludedWrite, summary.RequestsLeadership = p.includedWrite, s.requestsLeadership
 	}
 	if p.isDiverged && p.checkedTerm == status.GetTerm() && status.RaftState == raft.StateLeader {
 		summary.Notice = &divergenceNotice{Term: status.GetTerm(), Cluster: s.cluster}
@@ -142,6 +144,10 @@ func (s *Store) tickDivergence() {
 	}
 	if s.state == StateFollower || s.endLeadership != nil {
 		s.setLacksWrites(false)
+		s.setLeadershipRequest(false, entryID{})
+	}
+	if s.state == StateLeader && s.isLeadershipRequested() {
+		s.advanceTerm(s.node.BasicStatus().GetTerm() + 1)
 	}
 	leader := s.findNoticeSender()
 	if leader == nil || s.appliedIndex != s.node.BasicStatus().GetCommit() {
@@ -164,7 +170,29 @@ func (s *Store) tickDivergence() {
 	case !other.History.reflectsEntry(own.History.LastWrite) && own.History.reflectsEntry(other.History.LastWrite):
 		leader.includedWrite = other.History.LastWrite
 		s.updateSummary(leader)
+		if other.Fence != nil && own.Membership.isVoter(s.options.ID) { // An adoption cannot change the membership.
+			s.setLeadershipRequest(true, other.History.LastWrite)
+		}
 	}
+}
+
+func (s *Store) setLeadershipRequest(isRequested bool, includedWrite entryID) {
+	if !s.requestsLeadership && !isRequested {
+		return
+	}
+	s.requestsLeadership = isRequested
+	for _, p := range s.peers {
+		p.includedWrite = includedWrite
+		s.updateSummary(p)
+	}
+}
+
+// isLeadershipRequested reports whether a peer has every write of this fenced cluster, and a lost change of the membership.
+func (s *Store) isLeadershipRequested() bool {
+	return s.cluster.Fence != nil && s.countVotingPeers(func(p *peer) bool {
+		summary := p.receivedSummary
+		return p.isReachable() && summary != nil && summary.RequestsLeadership && summary.IncludedWrite == s.cluster.History.LastWrite
+	}) > 0
 }
 
 func (s *Store) setLacksWrites(lacksWrites bool) {

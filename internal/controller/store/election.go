@@ -110,7 +110,7 @@ func (s *Store) updateElectionTimer(sender *peer, message *raftpb.Message) {
 // isEligible reports whether this replica should become the leader if there is none.
 func (s *Store) isEligible() bool {
 	return s.isServing() && !s.isStopping() && s.canVote() && s.getMembership().isVoter(s.options.ID) &&
-		time.Now().After(s.ineligibleDeadline) && s.hasMajority(func(p *peer) bool { return !p.isDiverged })
+		time.Now().After(s.ineligibleDeadline) && !s.isLeadershipRequested() && s.hasMajority(func(p *peer) bool { return !p.isDiverged })
 }
 
 // isServing reports whether this replica has a leader or can expect one.

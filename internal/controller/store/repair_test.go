@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -126,18 +127,51 @@ func TestWriteWhoseCommitOneReplicaHasStoredIsNotConfirmed(t *testing.T) {
 }
 
 func TestLostMembershipChangeReturns(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		c := cluster.loseChange(func(holder uint64) {
-			require.NoError(t, cluster.getReplica(holder).AddMember(t.Context(), newTestMember(4)))
-			time.Sleep(2 * retryInterval)
-		})
-		c.startReplicas(c.holder)
-		time.Sleep(time.Minute)
-		replica := c.getReplica(c.others[0])
-		err := replica.Barrier(t.Context())
-		require.True(t, err != nil || len(replica.Members()) == 4, "the cluster serves without the change")
-		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Deterministic, func(t require.TestingT) { require.NoError(t, err) })
-	})
+	for name, change := range map[string]func(c *testCluster, holder, damaged, lagging uint64) error{
+		"new learner": func(c *testCluster, holder, _, _ uint64) error {
+			return c.getReplica(holder).AddMember(c.t.Context(), newTestMember(4))
+		},
+		"new address": func(c *testCluster, holder, _, _ uint64) error {
+			return c.getReplica(holder).AddMember(c.t.Context(), Member{ID: holder, Addresses: []string{"new-address"}})
+		},
+		"removal of the stopped replica": func(c *testCluster, holder, _, lagging uint64) error {
+			return c.getReplica(holder).RemoveMember(c.t.Context(), lagging)
+		},
+		"replacement of the stopped replica": func(c *testCluster, holder, _, lagging uint64) error {
+			err := c.getReplica(holder).RemoveMember(c.t.Context(), lagging)
+			c.joinReplica(holder, 4)
+			c.killReplicas(4)
+			return err
+		},
+	} {
+		for _, isNewReplicaRunning := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isNewReplicaRunning), func(t *testing.T) {
+				t.Parallel()
+				runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+					_, followers := cluster.waitForLeader()
+					var expected []Member
+					c := cluster.loseChange(func(holder uint64) {
+						require.NoError(t, change(cluster, holder, followers[0], followers[1]))
+						cluster.writeValues(holder, "lost")
+						expected = cluster.getReplica(holder).Members()
+					})
+					ids := []uint64{c.holder, c.others[0]}
+					c.startReplicas(c.holder)
+					if isNewReplicaRunning && c.getReplica(4) != nil {
+						c.startReplicas(4)
+						ids = append(ids, 4)
+					}
+					time.Sleep(15 * time.Second)
+					c.requireValues(ids, c.expected...)
+					require.Equal(t, expected, c.getReplica(c.others[0]).Members())
+					require.NoError(t, c.getReplica(c.others[0]).AddMember(t.Context(), newTestMember(5)))
+					c.killReplicas(ids...)
+					c.startReplicas(ids...)
+					c.requireValues(ids, c.expected...)
+				})
+			})
+		}
+	}
 }
 
 // The returning replica has the highest term and wins the next election, but only the others have new writes.

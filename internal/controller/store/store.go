@@ -50,8 +50,9 @@ type Store struct {
 	// disk, and then covers stored entries that are about to be replaced.
 	storedCommitIndex uint64
 	// hasState is false until the replica has loaded or been sent a snapshot.
-	hasState         bool
-	lastAdoptionTime time.Time
+	hasState           bool
+	lastAdoptionTime   time.Time
+	requestsLeadership bool // see logSummary
 	// hasUnsavedRecords is set when marker.Peers changes, which is too frequent for a sync of its own.
 	hasUnsavedRecords bool
 
