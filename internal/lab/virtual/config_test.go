@@ -57,7 +57,7 @@ func (b *backbone) restoreConfig(process *popProcess, node *pop.Node) {
 		restored, err := new(revision.Config).ApplyUpdate(stored.BuildStoredSnapshot())
 		require.NoError(b.t, err)
 		require.NoError(b.t, store.AdoptConfig(restored))
-	} else {
+	} else if process.storedPeers != nil {
 		require.NoError(b.t, node.ApplyConfig(process.storedPeers))
 	}
 	node.SpreadConfig(store, b.authority.Verifier())

@@ -186,7 +186,8 @@ func newLinkFault(keys string) memberFault {
 }
 
 var memberFaults = map[string]memberFault{
-	"empty disk": newRestartFault(func(*backbone, *popProcess) disk { return emptyDisk }),
+	"empty disk":           newRestartFault(func(*backbone, *popProcess) disk { return emptyDisk }),
+	"wiped data directory": newRestartFault(func(*backbone, *popProcess) disk { return emptyDataDirectory }),
 	"stale disk": newRestartFault(func(b *backbone, process *popProcess) disk {
 		b.putObjects(v1.NewObject(b.sites[0].object))
 		return b.readDisk(process)

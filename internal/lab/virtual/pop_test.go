@@ -40,7 +40,7 @@ type popProcess struct {
 	storedRoutes *route.Table
 	// losesReports makes the member silent for the planner alone.
 	losesReports atomic.Bool
-	// storedPeers outlasts a lost disk.
+	// storedPeers is in the credentials directory.
 	storedPeers *v1.ConfigUpdate
 	// missedRoutes is the last table that a partition kept from the PoP.
 	missedRoutes *route.Table
@@ -118,14 +118,19 @@ func (b *backbone) installRoutes(process *popProcess, table *route.Table) {
 type disk struct {
 	config *revision.Config
 	routes *route.Table
+	// keepsPeers is set if only the data directory is replaced.
+	keepsPeers bool
 }
 
-var emptyDisk = disk{config: &revision.Config{}}
+var (
+	emptyDisk          = disk{config: &revision.Config{}}
+	emptyDataDirectory = disk{config: emptyDisk.config, keepsPeers: true}
+)
 
 func (b *backbone) readDisk(process *popProcess) disk {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return disk{process.store.Load().GetConfig(), process.storedRoutes}
+	return disk{config: process.store.Load().GetConfig(), routes: process.storedRoutes}
 }
 
 // replaceDisk precedes startMember.
@@ -135,7 +140,9 @@ func (b *backbone) replaceDisk(process *popProcess, replacement disk) {
 	if process.missedRoutes == nil || process.storedRoutes != nil && process.storedRoutes.Epoch > process.missedRoutes.Epoch {
 		process.missedRoutes = process.storedRoutes
 	}
-	if held := process.store.Load().GetConfig(); !held.IsEmpty() {
+	if held := process.store.Load().GetConfig(); !replacement.keepsPeers {
+		process.storedPeers = nil
+	} else if !held.IsEmpty() {
 		update, err := revision.DecodeUpdate(held.BuildUpdate(wire.ConfigVersion{}))
 		require.NoError(b.t, err)
 		process.storedPeers = &v1.ConfigUpdate{Full: true, Put: slices.DeleteFunc(update.GetPut(), func(o *v1.Object) bool { return !revision.DescribesPeers(o) })}

@@ -257,7 +257,7 @@ func (p *player) interruptMember(process *popProcess, event scenario.Event, inte
 	process.stop()
 	return func() {
 		if outage.IsDiskEmpty {
-			p.replaceDisk(process, emptyDisk)
+			p.replaceDisk(process, emptyDataDirectory)
 		}
 		p.startMember(process)
 	}
