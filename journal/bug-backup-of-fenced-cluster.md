@@ -10,6 +10,8 @@ rule. A token whose deletion had been rolled back got the file too, and with it 
 **Fix.** `Backup` is an ordinary read, which a fence refuses. So does the offline backup, unless it has `--salvage`. That takes
 access to the replica's files, because the tokens of a rolled-back state prove nothing.
 
+Requiring that error on both sides of a conflict showed that the diverged side stores no fence. It now records in its marker that the leader has other writes.
+
 **Cost.** A fenced replica must be stopped for its backup, as it must be for the restore.
 
 **Tests.** `TestHighWaterMarkFencesARolledBackCluster` and `TestConflictingWritesStopServiceAndAreAllKept`. Both used to require the success.

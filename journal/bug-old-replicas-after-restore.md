@@ -11,9 +11,13 @@ members to dial.
 **Fix.** A replica that receives a frame of a lower generation dials the sender back. The sender writes `raft.superseded` and stops. That file
 also stops later starts, when the restored replica may be unreachable, and an offline backup.
 
-**Limit.** An old majority that reaches neither the restored replica, under its old ID, nor a PoP of the new generation cannot
+A later tester restored a replica that had been replaced since the backup. It took its former ID, so the old replicas' dials failed before they sent a frame.
+A replica that finds another ID at a member's address now sends that one a hello.
+
+**Limit.** An old majority that reaches neither the restored replica, at the address of a member, nor a PoP of the new generation cannot
 know of the restore.
 
 **Cost.** A restore on one replica now ends the old cluster even if its majority is intact.
 
-**Test.** `TestReplicasFromBeforeARestoreStopPermanently`.
+**Tests.** `TestReplicasFromBeforeARestoreStopPermanently`, `TestOldReplicasStopIfTheRestoredOneHasAnotherID`,
+`TestOldReplicaStopsIfTheRestoredOneWasReplacedSinceTheBackup`.

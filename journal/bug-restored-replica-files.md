@@ -27,3 +27,7 @@ its log no longer serve, and need a restore.
 **Open.** A copy from when its replica was the only voter still serves if no later member and no newer PoP reaches it for 7 s. It
 then has exactly the inputs of a sole replica whose files were moved, which must serve. `TestIsolatedCopyOfASoleVoterServesNoStaleRead`
 shows it. Deleting the marker after a restore of files avoids it.
+
+A second model checked this: the later members and PoPs can write nothing into a copy that was made before them, so only the operator can tell the two cases apart.
+The one fix is that a copied sole replica never serves without a confirmation. It was rejected, because every cluster of one that is moved to another disk or host, or
+restored from a file backup, would stop.

@@ -9,14 +9,18 @@ history. After `--force`, the PoPs kept the first restore's routes, whose epoch 
 
 **Fix.** The hosts share only a clock, so revisions continue from the time of the restore in microseconds. No cluster writes that fast, so the
 versions of two restores are distinct and ordered. A leader that meets a PoP of the earlier restore raises its term above that PoP's.
-IDs start at a random offset in the first half of the generation's range.
+IDs start at a random offset in the first half of the generation's range, and skip those of an earlier restore once a PoP has reported them.
+
+A later tester found that replicas of the earlier restore that were not erased passed the generation check, replaced the later one's membership, and fenced it.
+Replicas now compare the generation and then its first revision, so the earlier ones stop.
 
 **Rejected.** A random generation: it has 8 bits in every packet and must increase. IDs from the clock: 24 bits wrap within days at any useful rate, and one
 batch of sites outruns it. Fencing on a PoP of the earlier restore: one that returns late would stop an intact cluster.
 
-**Limit.** Hosts that cannot communicate cannot divide an ID range with certainty. If two restores of one generation create `n` and `m` sites, an ID
-repeats with a probability of about (`n` + `m`) / 8 million. If the second host's clock is behind the first restore, a PoP fences it.
+**Limit.** Hosts that cannot communicate cannot divide an ID range with certainty. If two restores of one generation create `n` and `m` sites before a PoP of the earlier one connects, an ID
+repeats with a probability of about (`n` + `m`) / 8 million. If the second host's clock is behind the first restore, a PoP fences it, or a replica of the first stops it.
 
 **Cost.** Revisions have 16 digits after a restore. A generation has at least 8 million IDs instead of 16. Version 0.2.0 cannot open a restored state.
 
-**Tests.** `TestRestoresOnDifferentHostsShareNoVersionOrID`, `TestRestoredClusterExceedsTheTermOfAnEarlierRestore`.
+**Tests.** `TestRestoresOnDifferentHostsShareNoVersionOrID`, `TestRestoredClusterExceedsTheTermOfAnEarlierRestore`,
+`TestReplicasOfAnEarlierRestoreOfTheSameGenerationStop`, `TestRestoreSkipsTheIDsOfAnEarlierRestoreOfItsGeneration`. `TestRestoresWithoutAPoPShareNoID` shows the limit.

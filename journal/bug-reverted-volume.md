@@ -3,7 +3,7 @@
 **Found by** a model's review of the limits in `raft-rollback.md` and the manual, and by an independent model tester's reading of the store.
 
 A write is on c1 and c2. c1 is down, and the volume of c2 is reverted with its marker. c2 and c3 serve without the write until c1 returns.
-In five cases, it did not come back even then. Each has a test in the store's `repair_test.go`.
+In eight cases, it did not come back even then. Each has a test in the store's `repair_test.go`.
 
 | Case | Fix | Cost |
 | --- | --- | --- |
@@ -12,26 +12,26 @@ In five cases, it did not come back even then. Each has a test in the store's `r
 | The state exceeded a command's 64 MiB | An adoption may have 341 MiB, which exceeds the state's limit | None |
 | c2 and c3 had rejected a command, which counted as a conflicting write | The leader names its last accepted write. A rejection still counts if it was loaded with a snapshot. | The adoption forgets that rejection's request ID |
 | The revert erased only elections, c2 and c3 accepted writes, and c1 won the next election. Nobody could then lead. | c1 votes for a shorter log whose owner has shown that it has every write of c1 | None |
+| A replica lost power between the commit and its next sync, and could not tell the entry from an unacknowledged one | A write, and the replay of its result, is acknowledged once two replicas have synced a commit index that covers it | At the leader, one more round trip and sync; at a follower, one sync. The slowest resumption in 600 elections is still 2.9 s. |
+| A change of the replicas was lost. An adoption is one entry, and Raft changes its members one at a time. | c1 asks the fenced replicas to elect it, and they then discard their logs, which hold no write | One election. If c1 fails before one of them has caught up, the cluster needs a restore from c1, as it did before. |
+| c2 and c3 had rejected a command, and c1 won the next election but could not commit | c1 votes for their shorter log. Its owner then fences the cluster and adopts c1's state. | None |
+
+**Failed attempt.** Letting c2 and c3 discard the rejected command was undone: a PoP's high-water mark can name that entry, and then fenced a cluster that had
+every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`).
+
+**Limits.** Two synced commit indexes cover one reverted volume. A majority would cover two of five, but a follower that reaches only the leader could then
+acknowledge nothing. A lost change of the replicas still needs a restore if c2 and c3 have also rejected a command, or if it leaves them no leader to fence them.
 
 ## Open
 
-**Stale reads until c1 returns** (`TestRevertedVolumeCausesNoStaleRead`). The manual's argument holds. Take a second run, in which c1 fails
-and c2 stops at the moment of the snapshot, and the write is never made. Every disk and message that c2, c3 and the reachable PoPs see is
-the same in both runs. The second has one failed replica and must serve, so the first serves too. Three ways out were considered:
+**Stale reads until c1 returns** (`TestRevertedVolumeCausesNoStaleRead`). A second model checked the argument, and it holds. Take a second run, in which c3 stops as in the first, c2 loses
+power at the moment of the snapshot, c1 then fails for good, and the write is never made. Every disk and message that c2, c3 and the reachable PoPs see is
+the same in both runs. The second has lost one replica and must serve, so the first serves too. Any fix must refuse the second run or the write:
 
 | Option | Why not |
 | --- | --- |
-| A replica that has rebooted waits for every voter | A power failure that destroys one replica would stop the cluster |
-| A write is acknowledged only once a PoP has it | It needs a reachable PoP for every write, and the same one after the restart |
+| A replica that has rebooted, or whose volume was mounted again, waits for every voter | A power failure that destroys one replica would stop the cluster. A snapshot with memory keeps the boot ID and the mount. |
+| A write needs every replica | One failure would stop all writes |
+| A write is acknowledged only once a PoP has it | It needs a reachable PoP for every write, and the same one after the restart. With a reachable one, that is already the behaviour. |
+| c1 and c2 remove c3 before they write without it | c2's revert erases the removal too, and c3 never learned of it |
 | A counter that a snapshot does not revert, as in a TPM | A virtual machine's is reverted with it |
-
-**A power loss of c1 between the commit and its next sync** (`TestWriteReturnsAfterAPowerLossAtItsCommit`). c1 then has the entry, but
-nothing that tells it from an unacknowledged one, which Raft must overwrite. The window is one network delay and one sync. Closing it
-needs a second round to a majority before each acknowledgement. That was not tried: writes already resume after up to 2.9 s of the 3 s allowed.
-
-**A lost change of the replicas** (`TestLostMembershipChangeReturns`). An adoption is one ordinary entry, and Raft changes its
-members only one at a time. The cluster stays fenced, with both logs, until a restore from c1.
-
-**A rejected command, if c1 then wins an election** (`TestRejectedCommandCausesNoConflict`). c2 and c3 would have to discard that entry,
-and service stops until a restore from c1. Letting them discard it was tried and undone: an independent model tester showed that a PoP's
-high-water mark can name the entry, and then fenced a cluster that had every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`).

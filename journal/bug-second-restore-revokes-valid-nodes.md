@@ -11,8 +11,13 @@ it skips, except those that the PoPs prove revoked, so a revocation also survive
 
 **Rejected.** A list of revoked IDs grows without bound, and existing clusters have none.
 
-**Limits.** A revision carries at most 256 untracked ranges; the nodes of shorter ones count as revoked. So do those that a restore by 0.2.0 dropped.
+**First attempt.** A revision carried the 256 longest untracked ranges. A tester showed that more scattered deletions revoked valid nodes. Worse, the ranges were in the signed header,
+which must fit the first chunk of a transfer: with about 100 bytes of them, no revision spread between PoPs. The header now has four ranges and a digest, and the
+others travel with the objects.
 
-**Cost.** A few bytes in each update, and at most 6 KB.
+**Limits.** A PoP of 0.2.0 keeps only those four, and the nodes of the others count as revoked. So do those that a restore by 0.2.0 dropped.
 
-**Test.** `TestRestoreAfterTheWrongBackupRevokesExactlyTheRevokedNodes`.
+**Cost.** At most 140 bytes in each update, and up to 12 bytes for each further range in a snapshot.
+
+**Tests.** `TestRestoreAfterTheWrongBackupRevokesExactlyTheRevokedNodes`, `TestScatteredRevocationsSurviveRestoresWithASmallLineage`,
+`TestLargestLineageSpreadsWithItsUntrackedNodeIDs`, `TestPoPStoresAndReturnsUntrackedNodeIDs`.

@@ -11,6 +11,7 @@ import (
 
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/revision"
 )
 
@@ -213,6 +214,17 @@ func TestRestoreSkipsTheIDsOfAnEarlierRestoreOfItsGeneration(t *testing.T) {
 	}
 	require.Len(t, siteIDs, 3)
 	require.Len(t, tenantIDs, 3)
+}
+
+func TestRestoresWithoutAPoPShareNoID(t *testing.T) {
+	c := newTestClient(t)
+	backup, tenantIDs := c.machine.State(), map[uint32]bool{}
+	for range 2 { // Both draw the same ID offset.
+		c.restoreBackup(backup, 1, false)
+		c.mustApply(`operations {put {tenant {name: "new"}}}`)
+		tenantIDs[c.machine.State().FindObject(vasterlinev1.KindTenant, "new").GetTenant().Id] = true
+	}
+	knownbug.ExpectFailure(t, "journal/bug-restores-share-a-generation.md", knownbug.Deterministic, func(t require.TestingT) { require.Len(t, tenantIDs, 2) })
 }
 
 func TestIDSetMatchesBitOperations(t *testing.T) {
