@@ -20,9 +20,12 @@ In eight cases, it did not come back even then. Each has a test in the store's `
 every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`).
 
 **Limits.** Two synced commit indexes cover one reverted volume. A majority would cover two of five, but a follower that reaches only the leader could then
-acknowledge nothing. A lost change of the replicas still needs a restore if c2 and c3 have also rejected a command, or if it leaves them no leader to fence them.
+acknowledge nothing.
 
 ## Open
+
+**A lost change of the replicas and a rejected command together** (`TestLostMembershipChangeReturnsAfterARejection`). c2 and c3 may not discard the rejection, and cannot adopt
+the members. The cluster stays fenced, with both logs, until a restore from c1. So does one whose change leaves c2 and c3 no leader.
 
 **Stale reads until c1 returns** (`TestRevertedVolumeCausesNoStaleRead`). A second model checked the argument, and it holds. Take a second run, in which c3 stops as in the first, c2 loses
 power at the moment of the snapshot, c1 then fails for good, and the write is never made. Every disk and message that c2, c3 and the reachable PoPs see is

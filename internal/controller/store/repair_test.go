@@ -174,6 +174,21 @@ func TestLostMembershipChangeReturns(t *testing.T) {
 	}
 }
 
+func TestLostMembershipChangeReturnsAfterARejection(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		c := cluster.loseChange(func(holder uint64) {
+			require.NoError(t, cluster.getReplica(holder).AddMember(t.Context(), newTestMember(4)))
+		})
+		c.writeValues(c.others[0], rejectedCommand)
+		c.startReplicas(c.holder)
+		time.Sleep(time.Minute)
+		replica := c.getReplica(c.others[0])
+		err := replica.Barrier(t.Context())
+		require.True(t, err != nil || len(replica.Members()) == 4, "the cluster serves without the change")
+		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Deterministic, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
 // The returning replica has the highest term and wins the next election, but only the others have new writes.
 func TestErasedElectionsWithoutWritesCauseNoConflict(t *testing.T) {
 	for leaderRole := range 3 {
