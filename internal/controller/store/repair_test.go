@@ -68,7 +68,7 @@ func TestStateLargerThanACommandIsAdopted(t *testing.T) {
 }
 
 func TestRejectedCommandCausesNoConflict(t *testing.T) {
-	runRollbackCases(t, clusterOptions{}, func(t *testing.T, c *rolledBackCluster) {
+	runRollbackCases(t, clusterOptions{}, func(_ *testing.T, c *rolledBackCluster) {
 		c.startReplicas(c.others...)
 		leader, _ := c.waitForLeader(c.others...)
 		c.writeValues(leader, rejectedCommand)
