@@ -9,6 +9,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
@@ -35,8 +36,10 @@ type Group struct {
 	unconfirmed wire.MemberSet
 	lossy       wire.MemberSet
 	lastFailed  wire.MemberIndex
-	states      [wire.MaxMembers]health.State
-	statuses    [wire.MaxMembers]wire.MemberStatus
+	// avoidedUntil is not 0 for a member that a transit PoP does not reach. Its own status says nothing about that link.
+	avoidedUntil [wire.MaxMembers]time.Duration
+	states       [wire.MaxMembers]health.State
+	statuses     [wire.MaxMembers]wire.MemberStatus
 }
 
 var emptyView View
@@ -138,6 +141,26 @@ func (g *Group) RecordNotice(eligible wire.MemberSet) {
 	g.update(func() { g.reported = g.joined &^ eligible })
 }
 
+// AvoidMembers prefers the other eligible members until ExpireAvoidance is called with end.
+func (g *Group) AvoidMembers(avoided wire.MemberSet, end time.Duration) {
+	g.update(func() {
+		for index := range avoided.All {
+			g.avoidedUntil[index] = end
+		}
+	})
+}
+
+// ExpireAvoidance ends the effect of each AvoidMembers whose end is not after now.
+func (g *Group) ExpireAvoidance(now time.Duration) {
+	g.update(func() {
+		for index, end := range g.avoidedUntil {
+			if end <= now {
+				g.avoidedUntil[index] = 0
+			}
+		}
+	})
+}
+
 // ForgetStandbyFailures takes links that have the member index at either end. The failures of a member that
 // returns as a standby are not those of its PoP or of a site's line, for which those links may stand later.
 func (g *Group) ForgetStandbyFailures(index wire.MemberIndex, peers iter.Seq[*mesh.Peer]) {
@@ -165,7 +188,7 @@ func (g *Group) update(change func()) {
 }
 
 func (g *Group) buildView() (view View) {
-	var ready, weighted, heldDown wire.MemberSet
+	var ready, weighted, heldDown, avoided wire.MemberSet
 	for index := range g.joined.All {
 		status := &g.statuses[index]
 		if status.Weight > 0 {
@@ -184,6 +207,9 @@ func (g *Group) buildView() (view View) {
 		if g.states[index] == health.Recovering {
 			heldDown.Add(index)
 		}
+		if g.avoidedUntil[index] != 0 {
+			avoided.Add(index)
+		}
 	}
 	view.Joined, view.Drained = g.joined, g.drained
 
@@ -194,7 +220,7 @@ func (g *Group) buildView() (view View) {
 	if g.unconfirmed.Contains(view.Representative) && g.joined.Contains(g.lastFailed) {
 		view.Representative = g.lastFailed
 	}
-	view.Eligible = applyPreferences(view.Eligible, ^g.lossy)
+	view.Eligible = applyPreferences(view.Eligible, ^avoided, ^g.lossy)
 	return view
 }
 

@@ -32,5 +32,6 @@ func (n *Node) updateLossyMembers(now time.Duration, config *snapshot) {
 			lossy = 0
 		}
 		remote.members.SetLossy(lossy)
+		remote.members.ExpireAvoidance(now)
 	}
 }

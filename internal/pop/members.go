@@ -27,6 +27,8 @@ const (
 	handoverDuration = 500 * time.Millisecond
 	// announcementCount is how often a changed status is sent on links that are seldom probed.
 	announcementCount = 2
+	// avoidanceDuration covers several lost repeats of a wire.MemberLinkNotice.
+	avoidanceDuration = 5 * maxMemberLinkNoticeInterval
 )
 
 // self is this node's part among the members of its PoP.
@@ -252,6 +254,12 @@ func (w *worker) handleMemberNotice(notice wire.MemberNotice) {
 	}
 }
 
+func (w *worker) handleMemberLinkNotice(notice wire.MemberLinkNotice) {
+	if remote := w.config.findNeighbor(notice.PoP); remote != nil {
+		remote.members.AvoidMembers(notice.Failed, w.Now()+avoidanceDuration)
+	}
+}
+
 // describeMember fills the fields of report that concern the members of the PoP.
 func (n *Node) describeMember(now time.Duration, report *controlv1.Report) {
 	status := n.getMemberStatus(false)
@@ -287,9 +295,16 @@ func selectNextLink(next *neighbor, header wire.RouteHeader) *memberLink {
 
 // reportEgressMember tells the ingress of header if it has sealed the payload for a member that it should avoid.
 func (w *worker) reportEgressMember(header wire.RouteHeader, next *neighbor) {
-	egress, eligible := header.Egress(), next.members.GetView().Eligible
-	if egress.PoP == next.id && !eligible.Contains(egress.Index) && allowsReply(header) &&
-		w.isNoticeDue(noticeMembers, header.Ingress().Pack(), uint32(next.id)) {
-		w.notifyIngress(header, 0, wire.MemberNotice{PoP: next.id, Eligible: eligible})
+	egress, view := header.Egress(), next.members.GetView()
+	if egress.PoP != next.id || !allowsReply(header) {
+		return
+	}
+	if !view.Eligible.Contains(egress.Index) && w.isNoticeDue(noticeMembers, header.Ingress().Pack(), uint32(next.id)) {
+		w.notifyIngress(header, 0, wire.MemberNotice{PoP: next.id, Eligible: view.Eligible})
+	}
+	// Packets for any member repeat this one, so that the ingress need not lose a packet to learn that the link is still down.
+	if failed := view.Joined &^ view.Working &^ view.Drained; failed != 0 && view.Working != 0 &&
+		w.isNoticeDue(noticeMemberLink, header.Ingress().Pack(), uint32(next.id)) {
+		w.notifyIngress(header, 0, wire.MemberLinkNotice{PoP: next.id, Failed: failed})
 	}
 }

@@ -26,6 +26,8 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.handleTraceReply(sender, reply)
 	} else if notice, _, ok := wire.ParseMessage[wire.MemberNotice](encoded); ok {
 		w.handleMemberNotice(notice)
+	} else if notice, _, ok := wire.ParseMessage[wire.MemberLinkNotice](encoded); ok {
+		w.handleMemberLinkNotice(notice)
 	} else if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
 		return w.handleRemoteRouterList(header.Ingress(), list)
 	} else {

@@ -12,6 +12,9 @@ import (
 // maxNoticeInterval ends the backoff of a notice that packets keep causing.
 const maxNoticeInterval = 250 * time.Millisecond
 
+// maxMemberLinkNoticeInterval is longer, because that notice repeats for as long as a member is down.
+const maxMemberLinkNoticeInterval = 2 * time.Second
+
 // noticeKind is a message that a customer packet may cause.
 type noticeKind uint8
 
@@ -20,6 +23,7 @@ const (
 	noticeStatus
 	noticeICMP
 	noticeMembers
+	noticeMemberLink
 	noticeSiteQuery
 	// noticeLink plus a health.Reason is a wire.Notice.
 	noticeLink
@@ -27,8 +31,11 @@ const (
 
 func (w *worker) isNoticeDue(kind noticeKind, recipient, subject uint32) bool {
 	maxInterval := maxNoticeInterval
-	if kind == noticeICMP { // Each is about another packet.
+	switch kind {
+	case noticeICMP: // Each is about another packet.
 		maxInterval = scheduler.MinNoticeInterval
+	case noticeMemberLink:
+		maxInterval = maxMemberLinkNoticeInterval
 	}
 	return w.notices.IsDue(w.Now(), scheduler.NoticeKey{Kind: uint8(kind), Recipient: recipient, Subject: subject}, maxInterval)
 }

@@ -91,6 +91,7 @@ const (
 	MessageSiteWatch
 	MessagePathSuspicion
 	MessageLostRouterList
+	MessageMemberLinkNotice
 )
 
 // LoadsPart precedes one of Count parts of an encoded vasterline.control.v1.MemberLoads, between members of a PoP.
@@ -111,6 +112,15 @@ type MemberNotice struct {
 	PoP      PoPID
 	Eligible MemberSet
 }
+
+// MemberLinkNotice tells an ingress which members of an egress PoP the sender, a transit, does not reach.
+type MemberLinkNotice struct {
+	PoP    PoPID
+	Failed MemberSet
+}
+
+// Type implements Message.
+func (MemberLinkNotice) Type() MessageType { return MessageMemberLinkNotice }
 
 // SiteWatch asks a standby member of the sender's PoP to probe the link from Egress to Site.
 type SiteWatch struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
@@ -117,4 +118,49 @@ func TestMemberWithoutALinkToASiteDeliversThroughItsSibling(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The best route from p0 to p2 crosses p1. The ingress still hears from the member that p1 cannot reach.
+func TestIngressAvoidsAnEgressMemberThatItsTransitCannotReach(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint("member ", index), func(t *testing.T) {
+			t.Parallel()
+			paths := writeDelayPaths(t, [][]int{{}, {20}, {90, 20}})
+			runBackbone(t, backboneOptions{seed: 3033, siteCount: 8, pathsFile: paths, memberCounts: map[string]int{"p2": 2}}, func(b *backbone) {
+				b.assignSitePoPs([][]int{{0}, {2}, {2}, {2}, {2}, {2}, {2}, {2}})
+				var flows []*flow
+				for destination := 1; destination < len(b.sites); destination++ {
+					flows = append(flows, b.startFlow(voice, 0, destination))
+				}
+				time.Sleep(time.Second)
+				b.dropDatagrams(1, func(from, to underlay.Endpoint) bool {
+					return from == b.pops[1].endpoint && to == b.members[2][index].endpoint
+				})
+				time.Sleep(recoveryLimit)
+				b.assertNoLoss(observeFlows(flows, 40*time.Second, func() {}))
+				b.assertNoLoss(observeFlows(flows, 40*time.Second, func() { b.network.setObserver(nil) }))
+			})
+		})
+	}
+}
+
+func TestSiteLeavesAMemberWithLossyAccessLinks(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 3034, popCount: 2, siteCount: 7, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		b.assignSitePoPs([][]int{{iad}, {lhr}, {lhr}, {lhr}, {lhr}, {lhr}, {lhr}})
+		var flows []*flow
+		for site := 1; site < len(b.sites); site++ {
+			flows = append(flows, b.startFlow(large, 0, site), b.startFlow(large, site, 0))
+		}
+		time.Sleep(time.Second)
+		lossy := b.members[lhr][0].endpoint
+		b.dropDatagrams(0.1, func(from, to underlay.Endpoint) bool {
+			return from == lossy && to.Kind == underlay.KindSite || from.Kind == underlay.KindSite && to == lossy
+		})
+		time.Sleep(10 * time.Second)
+		outcomes := observeFlows(flows, 10*time.Second, func() {})
+		knownbug.ExpectFailure(b.t, "journal/bug-lossy-member-access.md", knownbug.Deterministic, func(t require.TestingT) {
+			require.False(t, slices.ContainsFunc(outcomes, func(o outcome) bool { return len(o.lostAt) > 0 }))
+		})
+	})
 }
