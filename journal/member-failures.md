@@ -32,7 +32,7 @@ A site's target now records which member answered, and for 5 s after a restart t
 | Is a doubt, so calls are hedged (kept) | 4 of 48 other seeds, with 1 packet of a call | 0 of 6, one of them invalid |
 
 Two of those four seeds lose the packet with the second row too. In the traced one, it was the first packet through a transit PoP, and no egress dropped it
-as unable to reach the site. Route probes confirm a route to only one member, which is the likely cause.
+as unable to reach the site. Route probes confirm a route to only one member, which [was the cause](bug-members-return-together.md).
 
 One hold-down per PoP in `member.Group` was considered again, in order to remove the three call sites that forget a standby's flaps. It would replace only the one between PoPs:
 the other two are flap counts of an edge's uplink and of a site's line, which must stay per link. The three now share `Group.ForgetStandbyFailures`.

@@ -108,7 +108,7 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 	if move := w.findSiteMove(packet.destination.Site); !slices.Contains(move.previous, id) {
 		doubtedAt = move.startedAt
 	}
-	if connectedAt := max(choice.connectedAt, w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
+	if connectedAt := max(recipient.getRestartTime(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}
 	home := wire.MemberID{PoP: id, Index: packet.selectEgressLink(recipient.pop, 0).index}
@@ -118,6 +118,18 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 	}
 	w.rankEgress(&choice, recipient, site, packet.class)
 	return choice, true
+}
+
+// getRestartTime returns when this node last connected to a new run of the member. If the link is down, the member may
+// have restarted unnoticed along with another one, whose answers have confirmed the route.
+func (l *memberLink) getRestartTime() time.Duration {
+	connectedAt := l.peer.ConnectedAt()
+	if l.peer.Selection().State() == health.Down {
+		for sibling := range l.pop.allLinks {
+			connectedAt = max(connectedAt, sibling.peer.ConnectedAt())
+		}
+	}
+	return connectedAt
 }
 
 // selectRecipient returns the routes to egress, and its member that packet is sealed for. That is nil

@@ -32,9 +32,13 @@ type memberTraffic struct{ calls, orders, markers, transit []*flow }
 
 // runMembers gives iad three members. It is the only good transit PoP from sjc to lhr and fra.
 func runMembers(t *testing.T, test func(*backbone, memberTraffic)) {
+	runMembersWithSeed(t, *memberSeed, test)
+}
+
+func runMembersWithSeed(t *testing.T, seed int64, test func(*backbone, memberTraffic)) {
 	t.Parallel()
 	options := backboneOptions{
-		seed: *memberSeed, popCount: 5, siteCount: 24, memberCounts: map[string]int{"iad": 3, "lhr": 2},
+		seed: seed, popCount: 5, siteCount: 24, memberCounts: map[string]int{"iad": 3, "lhr": 2},
 		initialFaults: []string{"{action: set_paths, from: sjc, to: [lhr, fra], down: true}"},
 	}
 	runBackbone(t, options, func(b *backbone) {
@@ -148,19 +152,24 @@ func TestRollingRestartOfMembersLosesNothing(t *testing.T) {
 	})
 }
 
-func TestReturnOfAllMembersLosesNothing(t *testing.T) {
-	runMembers(t, func(b *backbone, _ memberTraffic) {
-		for _, process := range b.members[0] {
-			process.stop()
+func TestReturnOfAllMembersLosesNothing(t *testing.T) { runMembers(t, restartAllMembers) }
+
+// With this seed, one member confirms the route from sin while that still has the previous session with another.
+func TestReturnOfAllMembersAfterOneHasConfirmedATransitRoute(t *testing.T) {
+	runMembersWithSeed(t, 100, restartAllMembers)
+}
+
+func restartAllMembers(b *backbone, _ memberTraffic) {
+	for _, process := range b.members[0] {
+		process.stop()
+	}
+	time.Sleep(faultDuration)
+	b.assertNoLoss(observeFlows(b.flows, rejoinTime, func() {
+		for _, index := range b.random.Perm(len(b.members[0])) {
+			b.startMember(b.members[0][index])
+			time.Sleep(time.Duration(b.random.Int64N(int64(200 * time.Millisecond))))
 		}
-		time.Sleep(faultDuration)
-		b.assertNoLoss(observeFlows(b.flows, rejoinTime, func() {
-			for _, index := range b.random.Perm(len(b.members[0])) {
-				b.startMember(b.members[0][index])
-				time.Sleep(time.Duration(b.random.Int64N(int64(200 * time.Millisecond))))
-			}
-		}))
-	})
+	}))
 }
 
 // memberFault impairs a member of iad for faultDuration, after which its result is called.
