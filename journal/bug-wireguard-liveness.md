@@ -9,10 +9,11 @@
 - **Fix:** the PoP probes with handshake initiations, which every router answers at once. Unanswered probes continue from the other ports,
   and the first answer moves both ends. The tunnel is down after 0.8 s without an answer, and its member withdraws it from the siblings.
   The probes bypass wireguard-go's limit of one initiation in 5 s, so session indexes now expire by age, not by count.
+  A drain still waits 39 s for such a router, or a short outage of its line would make the PoP "safe to stop".
 - **Rejected:** an ICMP echo needs an address of the router and its firewall's consent. Sending only from the other port while one is down
   covers neither two PoPs nor a failure that only the router sees.
 - **Cost:** a router that only receives rekeys every 2.3 s, and a silent one with a backup site every 0.4 s: three datagrams of 272 bytes in all.
   A port's failure takes 0.24 to 0.31 s instead of 0.19 s. After an outage of its line, a router may be on another port.
 - **Result:** in the testers' scripts, 0.24 to 2.5 s for the ports and 1.2 s for the backup site. Kernel WireGuard is untested.
 - **Tests:** `TestWireGuardLeavesAPortThatOnlySends`, `TestWireGuardLeavesAPortThatOnlyReceivesWithTwoPoPs`, `TestBackupPortHasTheSameIPVersion`,
-  `TestBackupSiteTakesOverFromWireGuardSite`, `TestWireGuardSiteBehindAnotherMember`, and those of `liveness_test.go`.
+  `TestBackupSiteTakesOverFromWireGuardSite`, `TestWireGuardSiteBehindAnotherMember`, `TestDrainNamesWireGuardSiteDuringAShortOutage`, and those of `liveness_test.go`.

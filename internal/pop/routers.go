@@ -7,7 +7,6 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/drop"
-	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/wireguard"
@@ -149,7 +148,7 @@ func (n *Node) listStrandedSites(config *snapshot) (stranded []*controlv1.Strand
 	}
 	for attached := range n.sites.all {
 		tunnel, site := attached.findOwnTunnel(), config.policy.Site(attached.id)
-		if tunnel == nil || site == nil || tunnel.GetState() == health.Down {
+		if tunnel == nil || site == nil || !tunnel.IsInUse() {
 			continue
 		}
 		if provider, _ := config.findProvider(tunnel.GetLocalIndex()); isDrained || config.ports.Drained.Contains(provider) {

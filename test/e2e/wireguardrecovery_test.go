@@ -153,3 +153,12 @@ func TestWireGuardSiteSurvivesItsPoP(t *testing.T) {
 		assert.NoError(t, err, output)
 	})
 }
+
+func TestDrainNamesWireGuardSiteDuringAShortOutage(t *testing.T) {
+	c := startWireGuardCluster(t)
+	router, _ := c.startRouterAndEdge()
+	router.requireScript("ip link set wan down")
+	output, err := c.runCLI(fmt.Sprint("pop drain west --timeout ", probedRecoveryBound))
+	require.Error(t, err, output)
+	assert.Contains(t, output, "red-1")
+}

@@ -97,6 +97,7 @@ func (t *Tunnel) checkRouter(status *liveness, seen observation) {
 	case seen.isHeard:
 		t.markHealthy()
 	case wasUp && !status.isUp:
+		t.lostAt.Store(new(time.Now()))
 		t.quality.Store(uint32(health.Down))
 		t.site.HandleLostRouter()
 	case time.Since(status.heardAt) > idleTimeout:

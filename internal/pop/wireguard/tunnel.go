@@ -26,6 +26,8 @@ const (
 	idleTimeout = device.RejectAfterTime
 	// confirmationTimeout allows for the loss of the datagram that completes a router's handshake.
 	confirmationTimeout = KeepaliveInterval + time.Second
+	// outageTimeout is how long a tunnel that is down may only have a short outage of its line.
+	outageTimeout = 3 * maxSilence
 
 	tunnelQueueSize = 1024
 )
@@ -62,8 +64,8 @@ type Tunnel struct {
 	localIndex    atomic.Int32
 	remoteAddress atomic.Pointer[netip.AddrPort]
 	// probedPort is nil, or the index of the port that datagrams leave from while a probe tests it.
-	probedPort               atomic.Pointer[int]
-	initiatedAt, connectedAt atomic.Pointer[time.Time]
+	probedPort                       atomic.Pointer[int]
+	initiatedAt, connectedAt, lostAt atomic.Pointer[time.Time]
 	// isInitiator means that the router's last handshake message was a response.
 	isInitiator atomic.Bool
 	roundTrips  roundTripMeter
@@ -93,6 +95,7 @@ func (s *Server) OpenTunnel(publicKey session.PublicKey, site Site, storedAddres
 		return nil, errors.New("the router's public key is the PoP's own")
 	}
 	if t.remoteAddress.Store(&storedAddress.Remote); storedAddress.Remote.IsValid() {
+		t.lostAt.Store(new(time.Now()))
 		t.localIndex.Store(int32(storedAddress.LocalIndex))
 		t.peer.SetEndpointFromPacket(newEndpoint(storedAddress))
 	}
@@ -120,6 +123,15 @@ func (t *Tunnel) markHealthy() {
 		t.site.HandleConnectedRouter()
 	}
 	t.quality.Store(uint32(health.Healthy))
+}
+
+// IsInUse reports whether the tunnel works, or has done so recently enough that its router may return.
+func (t *Tunnel) IsInUse() bool {
+	if t.GetState() != health.Down {
+		return true
+	}
+	lostAt := t.lostAt.Load()
+	return lostAt != nil && time.Since(*lostAt) < outageTimeout
 }
 
 // GetUptime returns the time since the tunnel last began to work, or 0 if it never has.
