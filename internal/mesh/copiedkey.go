@@ -21,18 +21,25 @@ const (
 	copyMemory = 5 * time.Second
 	// demotionDuration is how long a refused host ranks below every other, so that the original can restart.
 	demotionDuration = 24 * time.Hour
+	// maxDisplacedRuns is the number of copies that can be told from restarts.
+	maxDisplacedRuns = 16
 )
 
 // keyRuns tracks the runs that use one key. All uplinks of an edge share it, because a copy may have other
 // uplinks than the original. No other mutex may be taken under its own.
 type keyRuns struct {
 	mutex sync.Mutex
-	// current is the latest Hello of the run that displaced displacedBootID with a handshake at changedAt.
-	current         session.Hello
-	displacedBootID uint32
-	changedAt       time.Duration
-	// refusedAt is 0 until the displaced run has returned.
+	// current is the latest Hello of the run that displaced the last of displaced with a handshake at changedAt.
+	current   session.Hello
+	displaced []displacedRun
+	changedAt time.Duration
+	// refusedAt is 0 until a displaced run has returned.
 	refusedAt time.Duration
+}
+
+type displacedRun struct {
+	bootID      uint32
+	hasReturned bool
 }
 
 // listPeersWithKey returns p, and the peers of the other uplinks if p is an edge.
@@ -65,7 +72,11 @@ func (p *Peer) adoptRun(confirmed *peerSession) {
 	runs.mutex.Lock()
 	isNew := confirmed.createdAt >= runs.changedAt && (runs.changedAt == 0 || confirmed.Remote.BootID != runs.current.BootID)
 	if isNew {
-		runs.displacedBootID, runs.changedAt, runs.refusedAt = runs.current.BootID, confirmed.createdAt, 0
+		kept := slices.DeleteFunc(runs.displaced, func(run displacedRun) bool { return run.bootID == confirmed.Remote.BootID })
+		if runs.changedAt != 0 {
+			kept = append(kept[max(0, len(kept)+1-maxDisplacedRuns):], displacedRun{bootID: runs.current.BootID})
+		}
+		runs.displaced, runs.changedAt, runs.refusedAt = kept, confirmed.createdAt, 0
 	}
 	if isNew || confirmed.Remote.BootID == runs.current.BootID {
 		runs.current = confirmed.Remote
@@ -105,7 +116,11 @@ func (p *Peer) refuseCopy(now time.Duration, hello session.Hello, provenAt time.
 	runs := p.runs
 	runs.mutex.Lock()
 	preferred := runs.current
-	isCopy := hello.BootID == runs.displacedBootID && (runs.refusedAt != 0 || provenAt > runs.changedAt)
+	index := slices.IndexFunc(runs.displaced, func(run displacedRun) bool { return run.bootID == hello.BootID })
+	if index >= 0 && provenAt > runs.changedAt {
+		runs.displaced[index].hasReturned = true
+	}
+	isCopy := index >= 0 && runs.displaced[index].hasReturned
 	runs.mutex.Unlock()
 	if !isCopy || p.role == RoleSite && cmp.Or(cmp.Compare(hello.StartTime, preferred.StartTime), cmp.Compare(hello.BootID, preferred.BootID)) < 0 {
 		return false

@@ -53,3 +53,21 @@ func TestOriginalEdgeKeepsItsIdentityAcrossARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestOriginalEdgeKeepsItsIdentityBesideTwoCopies(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 178, popCount: 3, uplinkCount: 3}, func(b *backbone) {
+		p, uplinks := b.newEdgePair(false), b.listUplinks(iad)
+		flows := b.startFlowsAtIAD(voice)
+		other := &edgePair{backbone: b}
+		for index, pair := range []*edgePair{p, other} {
+			pair.hosts[1].privateKey, pair.hosts[1].uplinks = p.hosts[0].privateKey, uplinks[index+1:index+2]
+			pair.startHost(1)
+			time.Sleep(10 * time.Second)
+		}
+		for range 3 {
+			p.assertOriginalKeepsIdentity(flows)
+			assert.False(b.t, other.hosts[1].IsReady(), "the second copy is ready")
+		}
+	})
+}
