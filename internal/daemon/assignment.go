@@ -40,6 +40,25 @@ func loadLatestAssignment(config nodeconfig.Common) (*vasterlinev1.Assignment, e
 	return credentialsCopy, err
 }
 
+// removeNewAssignmentFields leaves a stored assignment that version 0.2.0 can read. The PoPs send those fields again.
+func removeNewAssignmentFields(directory string) error {
+	assignment := &vasterlinev1.Assignment{}
+	if statefile.ReadJSON(directory, assignmentFile, assignment) != nil {
+		return nil // Every version ignores a copy that is absent or damaged.
+	}
+	assignment.BackupPrefixes, assignment.FormerPops = nil, nil
+	for _, pop := range assignment.Pops {
+		pop.DrainOrder = 0
+		for _, port := range pop.Ports {
+			port.DrainOrder = 0
+		}
+		for _, member := range pop.Members {
+			member.DrainOrder = 0
+		}
+	}
+	return saveAssignment(directory, assignment)
+}
+
 // assignmentInstaller installs and stores an edge's latest assignment, outside the forwarding path.
 type assignmentInstaller struct {
 	config         *nodeconfig.Edge
@@ -191,7 +210,7 @@ func parsePrefixes(texts []string) (prefixes []netip.Prefix, lastErr error) {
 
 func listPoPAddresses(assignment *vasterlinev1.Assignment) (addresses []netip.Addr) {
 	var texts []string
-	for _, pop := range assignment.Pops {
+	for _, pop := range slices.Concat(assignment.Pops, assignment.FormerPops) {
 		for _, port := range pop.Ports {
 			texts = append(texts, port.Address)
 		}

@@ -56,8 +56,11 @@ func EraseEdge(output io.Writer, configPath string, config *nodeconfig.Edge, kee
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("stop the edge first: %w", err)
 	}
-	if err := errors.Join(erasePreviousRouting(config, func(*nodeconfig.Edge) error { return nil }), eraseRouting(config.TUN)); err != nil || keepsFiles {
+	if err := errors.Join(erasePreviousRouting(config, func(*nodeconfig.Edge) error { return nil }), eraseRouting(config.TUN)); err != nil {
 		return err
+	}
+	if keepsFiles {
+		return errors.Join(removeNewAssignmentFields(config.DataDirectory), removeNewAssignmentFields(config.CredentialsDirectory))
 	}
 	for _, directory := range []string{config.DataDirectory, config.CredentialsDirectory} {
 		for _, name := range []string{assignmentFile, knownPrefixesFile, deviceNameFile, statusSocketFile, pki.NoiseKeyFile} {
