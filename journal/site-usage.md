@@ -19,7 +19,7 @@ That map allocates only while it grows.
 ## Copies
 
 Copies of a packet can enter and leave at different machines, so no machine sees all of them. Counting accepted copies would double the
-trading class at a PoP with members. Copy 0 counts instead, which errs in the customer's favour when it is lost. In a lab with members,
+trading class at a PoP with members. Copy 0 counts instead, and [a second copy](bug-usage-counts.md) if that is lost. In a lab with members,
 Prometheus had exactly the 480,000 bytes of trading and 1,800,000 of bulk that the sites sent, in both directions.
 
 A first test in virtual time was 4.3% off. It read the totals at the instant of the meter's tick, so the lag of its two readings differed. Between ticks, the error is 0.02%.

@@ -127,7 +127,14 @@ func RunPoP(ctx context.Context, config *nodeconfig.PoP, logOutput io.Writer) er
 			ReceiveHandshake: forwarder.ReceiveHandshake,
 		})
 		p.registry.MustRegister(endpoint, forwarder, controlAgent, forwarder.SpreadConfig(controlAgent, credentials.Verifier()))
-		p.siteRegistry.MustRegister(siteCollector(forwarder.CollectSiteMetrics))
+		if config.MetricsListen.IsValid() {
+			storedUsage := openUsageFile(forwarder.GetUsage(), config.DataDirectory, p.logger)
+			writerContext, stopWriter := context.WithCancel(context.WithoutCancel(ctx))
+			defer stopWriter()
+			defer storedUsage.flushTotals()
+			go storedUsage.runWriter(writerContext)
+			p.siteRegistry.MustRegister(siteCollector(storedUsage.collectMetrics))
+		}
 		return p.runNode(ctx, forwarder, controlAgent.Run, func(ctx context.Context) {
 			persistRouterEndpoints(ctx, forwarder, config.DataDirectory, p.logger)
 		})

@@ -193,7 +193,7 @@ func (r *receiver) isClaimKnown() bool {
 func (r *receiver) sendStatus(recipient *popLink) {
 	recipient.sentStatus = wire.EdgeStatus{
 		WorkingUplinks: recipient.workingUplinks, Role: r.takeover.role, Claim: r.takeover.claim,
-		Version: feature.Version, IsOutdated: r.node.GetAssignmentError() != nil,
+		UplinkCount: uint8(len(r.node.options.Uplinks)), Version: feature.Version, IsOutdated: r.node.GetAssignmentError() != nil,
 	}
 	path, _ := recipient.getPeer().MeasureSelectedPath()
 	recipient.statusRetryAt = r.Now() + path.RoundTrip + statusRetryInterval

@@ -69,7 +69,7 @@ func (n *Node) updateAggregates(ctx context.Context) {
 		case <-ticks:
 		}
 		config, hasSurged := n.snapshot.Load(), false
-		n.usage.Update(n.mesh.Now(), config.policy)
+		n.updateUsage(config)
 		n.applySiblingLoads(config)
 		for egress := range config.allNeighbors {
 			for traffic := range egress.allAggregates {

@@ -8,6 +8,7 @@ import (
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -17,7 +18,8 @@ type snapshot struct {
 	revision   uint64
 	policy     *policy.Table
 	// bulkClass takes what exceeds a site's rate. It may be nil.
-	bulkClass *policy.Class
+	bulkClass     *policy.Class
+	classVersions *usage.ClassVersions
 	// pops is indexed by PoP ID and includes this PoP.
 	pops []*popEntry
 	// topologyVersion counts the changes of pops.
@@ -75,7 +77,7 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	}
 	next := *previous
 	next.generation, next.revision, next.policy = update.GetGeneration(), update.GetRevision(), table
-	next.bulkClass = findBulkClass(table)
+	next.bulkClass, next.classVersions = findBulkClass(table), n.usage.RegisterClasses(table, previous.classVersions)
 	now := n.mesh.Now()
 	next.recordMoves(now, previous.policy, update)
 	for tenant, prefix := range table.ListReassignedPrefixes(previous.policy, update) {

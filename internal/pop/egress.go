@@ -92,19 +92,22 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 		return drop.SiteUnreachable
 	}
 	treatment, copyNumber := delivery.Treatment, delivery.Copy
-	// No one machine sees all divergent copies, so the packet is counted where copy 0 arrives.
-	isAccepted := w.node.acceptCopy(site, w.Now(), redundancy.GetScopedTag(&packet), copyNumber)
-	if packet.Tag.IsDivergent && copyNumber == 0 || !packet.Tag.IsDivergent && isAccepted {
-		w.usage.AddBytes(usage.NewKey(delivery.Site, delivery.Class, usage.Received, delivery.Ingress), len(packet.Data))
-	}
-	if !isAccepted {
+	key := w.buildUsageKey(delivery.Site, delivery.Class, usage.Received, delivery.Ingress)
+	if !w.node.acceptCopy(site, w.Now(), redundancy.GetScopedTag(&packet), copyNumber) {
+		if packet.Tag.IsDivergent && copyNumber == 0 {
+			w.node.usage.Copies.RecordDiscardedFirstCopy(key, &packet)
+		}
 		return drop.SecondCopy
 	}
 	if packet.Tag.IsDivergent && copyNumber != 0 {
 		treatment |= wire.TreatmentSecondCopy
 	}
 	w.counters[stageEgress].add(len(packet.Data))
-	return w.sendSitePacket(site, treatment, packet)
+	reason := w.sendSitePacket(site, treatment, packet)
+	if reason == drop.None {
+		w.countPacket(key, &packet, copyNumber != 0)
+	}
+	return reason
 }
 
 // recordIngress does nothing if s is nil.

@@ -142,11 +142,8 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	return w.admitPacket(egress, packet)
 }
 
-// countSentPacket leaves a packet that the edge has sent to two machines to the one with the first copy.
 func (w *worker) countSentPacket(packet *classifiedPacket, received wire.Treatment, class wire.ClassID, egress wire.PoPID) {
-	if received&wire.TreatmentSecondCopy == 0 {
-		w.usage.AddBytes(usage.NewKey(packet.source, class, usage.Sent, egress), len(packet.Data))
-	}
+	w.countPacket(w.buildUsageKey(packet.source, class, usage.Sent, egress), &packet.Packet, received&wire.TreatmentSecondCopy != 0)
 }
 
 func (w *worker) classifyPacket(source *attachedSite, data []byte) (classifiedPacket, drop.Reason) {

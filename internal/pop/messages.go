@@ -30,6 +30,8 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 		w.handleMemberLinkNotice(notice)
 	} else if _, list, ok := wire.ParseMessage[wire.RouterList](encoded); ok {
 		return w.handleRemoteRouterList(header.Ingress(), list)
+	} else if isUsageMessage(encoded) {
+		return w.handleUsageMessage(header.Ingress(), encoded)
 	} else {
 		return w.handleConfigMessage(w.config.findLink(header.Ingress()), reverseSegments(header), encoded)
 	}
@@ -176,6 +178,9 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	}
 	if wire.ParseMessageType(encoded) == wire.MessageSitePacket {
 		return w.handleSiblingSitePacket(sender, encoded)
+	}
+	if isUsageMessage(encoded) {
+		return w.handleUsageMessage(wire.MemberID{PoP: w.node.id, Index: sender.index}, encoded)
 	}
 	if query, _, ok := wire.ParseMessage[wire.SiteQuery](encoded); ok {
 		w.answerSiteQuery(sender, query.Site)

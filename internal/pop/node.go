@@ -135,7 +135,7 @@ func New(options Options) (*Node, error) {
 		added.Worker = node.mesh.AddWorker(added)
 		node.workers = append(node.workers, added)
 	}
-	node.snapshot.Store(&snapshot{policy: policy.NewTable()})
+	node.snapshot.Store(&snapshot{policy: policy.NewTable(), classVersions: &usage.ClassVersions{}})
 	node.backbone.Store(&backboneStatus{})
 	node.siblings.id, node.self.Index, node.self.Siblings = options.ID, options.Member, &node.siblings.members
 	node.siblingSites.bySite = map[wire.SiteID]siblingSite{}
@@ -147,6 +147,7 @@ func New(options Options) (*Node, error) {
 // Run forwards until ctx ends, and closes the sockets.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.routers.Close()
+	defer func() { n.usage.Flush(n.mesh.Now(), n.snapshot.Load().policy) }()
 	var updates sync.WaitGroup
 	defer updates.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -144,7 +144,7 @@ func (m *measuredUplink) readPaths(now time.Duration, peer *mesh.Peer) {
 
 // CollectSiteMetrics emits the series that name a site.
 func (n *Node) CollectSiteMetrics(metrics chan<- prometheus.Metric) {
-	n.usage.CollectMetrics(n.snapshot.Load().policy, metrics)
+	n.usage.GetTotals().CollectMetrics(metrics)
 }
 
 func (n *Node) listConnectedSites() []uint32 {

@@ -25,8 +25,20 @@ func NewKey(site wire.SiteID, class wire.ClassID, direction Direction, remotePoP
 	return Key(site) | Key(class)<<32 | Key(direction)<<40 | Key(remotePoP)<<48
 }
 
-func (k Key) splitFields() (wire.SiteID, wire.ClassID, Direction, wire.PoPID) {
-	return wire.SiteID(k), wire.ClassID(k >> 32), Direction(k >> 40), wire.PoPID(k >> 48)
+const classVersionCount = 128
+
+// WithClassVersion takes an element of ClassVersions.
+func (k Key) WithClassVersion(version uint8) Key { return k | Key(version)<<41 }
+
+// classKey is a class ID and its version.
+type classKey uint16
+
+func newClassKey(id wire.ClassID, version uint8) classKey { return classKey(id) | classKey(version)<<8 }
+
+func (c classKey) getID() wire.ClassID { return wire.ClassID(c) }
+
+func (k Key) splitFields() (wire.SiteID, classKey, Direction, wire.PoPID) {
+	return wire.SiteID(k), newClassKey(wire.ClassID(k>>32), uint8(k>>41)%classVersionCount), Direction(k >> 40 & 1), wire.PoPID(k >> 48)
 }
 
 const slotIndexBits, maxPendingCount = 12, 128

@@ -1,12 +1,9 @@
 package usage
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/policy"
@@ -22,37 +19,43 @@ const (
 	minRateInterval = 2 * time.Second
 )
 
-var (
-	bytesMetric = prometheus.NewDesc("vasterline_site_bytes_total", "IP bytes that a site sent or received through this PoP.",
-		[]string{"tenant", "site", "class", "direction"}, nil)
-	directionNames = [directionCount]string{Sent: "sent", Received: "received"}
-)
-
 // Meter adds up the Counters of a PoP's workers. It is safe for concurrent use, and the zero value is empty.
 type Meter struct {
+	Copies Reconciler
+
 	mutex    sync.Mutex
 	counters []*Counters
 	sites    map[wire.SiteID]*siteUsage
 	// updatedAt is the time of the totals.
 	updatedAt time.Duration
+
+	totals Totals
+	// deletedAt holds when pruneTotals first found the site or class of a series deleted.
+	deletedAt     map[Labels]time.Duration
+	prunedAt      time.Duration
+	classVersions ClassVersions
+	classNames    map[classKey]string
 }
 
 type siteUsage struct {
-	classes []*classUsage
+	// labels lacks the class. It is from configuredAt, the last Update whose configuration had the site.
+	labels       Labels
+	configuredAt time.Duration
+	classes      []*classUsage
 	// hasNewPoP is set until ReportTraffic has listed it.
 	hasNewPoP bool
 }
 
 type classUsage struct {
-	class      wire.ClassID
+	class      classKey
 	directions [directionCount]directionUsage
 	measuredAt time.Duration
 }
 
 type directionUsage struct {
-	totalBytes, measuredBytes uint64
-	rateBps                   float32
-	lastPacketAt              map[wire.PoPID]time.Duration
+	totalBytes, measuredBytes, labeledBytes uint64
+	rateBps                                 float32
+	lastPacketAt                            map[wire.PoPID]time.Duration
 }
 
 // AddCounters prepares the zero Counters of a worker.
@@ -62,19 +65,43 @@ func (m *Meter) AddCounters(counters *Counters) {
 	counters.current = &table{collisions: map[Key]uint64{}}
 	counters.drained.Store(&table{collisions: map[Key]uint64{}})
 	if m.counters = append(m.counters, counters); m.sites == nil {
-		m.sites = map[wire.SiteID]*siteUsage{}
+		m.sites, m.totals, m.classNames = map[wire.SiteID]*siteUsage{}, Totals{}, map[classKey]string{}
 	}
 }
 
-// Update reads what the workers have published, and removes the sites that config lacks.
+// Update reads what the workers have published, and removes the sites and classes that config lacks.
 func (m *Meter) Update(now time.Duration, config *policy.Table) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, counters := range m.counters {
 		counters.drainCounts(m.addBytes)
 	}
+	m.Copies.drainCounts(m.addBytes, func(id wire.SiteID) bool { return config.Site(id) == nil })
 	m.updatedAt = now
-	maps.DeleteFunc(m.sites, func(id wire.SiteID, _ *siteUsage) bool { return config.Site(id) == nil })
+	for id, site := range m.sites {
+		if configured := config.Site(id); configured != nil {
+			site.labels, site.configuredAt = Labels{Tenant: configured.TenantName(), Site: configured.Name}, now
+		} else if site.configuredAt == 0 || now-site.configuredAt > idleTimeout {
+			delete(m.sites, id)
+			continue
+		}
+		site.classes = slices.DeleteFunc(site.classes, func(counted *classUsage) bool {
+			id := counted.class.getID()
+			return m.addToTotals(site.labels, counted) && id != 0 && (config.Class(id) == nil || counted.class != newClassKey(id, m.classVersions[id]))
+		})
+	}
+	if now-m.prunedAt >= pruneInterval {
+		m.pruneTotals(now, config)
+	}
+}
+
+// Flush is a last Update, after the workers have stopped.
+func (m *Meter) Flush(now time.Duration, config *policy.Table) {
+	m.Update(now, config)
+	for _, counters := range m.counters {
+		counters.Publish()
+	}
+	m.Update(now, config)
 }
 
 func (m *Meter) addBytes(key Key, byteCount uint64) {
@@ -92,14 +119,16 @@ func (m *Meter) addBytes(key Key, byteCount uint64) {
 	counted.lastPacketAt[remotePoP] = m.updatedAt
 }
 
-func (s *siteUsage) getClass(class wire.ClassID, now time.Duration) *classUsage {
+func (s *siteUsage) getClass(class classKey, now time.Duration) *classUsage {
+	namedCount := 0
 	for _, counted := range s.classes {
-		if counted.class == class || counted.class == 0 && len(s.classes) > maxClassesPerSite {
+		if counted.class == class {
 			return counted
 		}
+		namedCount += min(int(counted.class), 1)
 	}
-	if len(s.classes) == maxClassesPerSite {
-		class = 0
+	if class != 0 && namedCount == maxClassesPerSite {
+		return s.getClass(0, now)
 	}
 	added := &classUsage{class: class, measuredAt: now}
 	for direction := range added.directions {
@@ -131,7 +160,7 @@ func (m *Meter) ReportTraffic(id wire.SiteID) (classes []*controlv1.ClassTraffic
 		egresses, ingresses := sent.listRemotePoPs(m.updatedAt), received.listRemotePoPs(m.updatedAt)
 		if len(sent.lastPacketAt)+len(received.lastPacketAt) > 0 {
 			classes = append(classes, &controlv1.ClassTraffic{
-				Class: uint32(counted.class), SentBps: sent.rateBps, ReceivedBps: received.rateBps, Egresses: egresses, Ingresses: ingresses,
+				Class: uint32(counted.class.getID()), SentBps: sent.rateBps, ReceivedBps: received.rateBps, Egresses: egresses, Ingresses: ingresses,
 			})
 		}
 	}
@@ -159,33 +188,4 @@ func (d *directionUsage) listRemotePoPs(now time.Duration) (ids []uint32) {
 	}
 	slices.Sort(ids)
 	return ids
-}
-
-// CollectMetrics emits the totals with the names that config has.
-func (m *Meter) CollectMetrics(config *policy.Table, metrics chan<- prometheus.Metric) {
-	for labels, byteCount := range m.sumByLabels(config) {
-		metrics <- prometheus.MustNewConstMetric(bytesMetric, prometheus.CounterValue, float64(byteCount), labels[:]...)
-	}
-}
-
-func (m *Meter) sumByLabels(config *policy.Table) map[[4]string]uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	totals := map[[4]string]uint64{}
-	for id, counted := range m.sites {
-		for _, classCounts := range counted.classes {
-			site, className := config.Site(id), controlv1.OtherClassesName
-			if class := config.Class(classCounts.class); class != nil {
-				className = class.Name
-			} else if classCounts.class != 0 {
-				continue // Under another name, the bytes of a deleted class would count again.
-			}
-			for direction, name := range directionNames {
-				if site != nil {
-					totals[[...]string{site.TenantName(), site.Name, className, name}] += classCounts.directions[direction].totalBytes
-				}
-			}
-		}
-	}
-	return totals
 }
