@@ -20,7 +20,8 @@ PoPs, and 7 s for members that they do not know of.
 | An empty file that is renamed to the sequence number after each write | Chosen. A copy leaves the higher name behind, or recreates the file. |
 
 **Cost.** One rename per group commit. A cluster whose files were all moved serves after 7 s. Two copies beside a replica that lost
-its log no longer serve, and need a restore.
+its log no longer serve, and need a restore. The rename made 1 of 300 runs of `tar` on a replica under writes
+report a removed file. That copy is as usable as any other, because a missing sequence file also marks a copy.
 
 **Tests.** `verification_test.go` in the store.
 

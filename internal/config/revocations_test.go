@@ -227,6 +227,21 @@ func TestRestoresWithoutAPoPShareNoID(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-restores-share-a-generation.md", knownbug.Deterministic, func(t require.TestingT) { require.Len(t, tenantIDs, 2) })
 }
 
+func TestNodesThatALegacyRestoreDroppedKeepTheirKeys(t *testing.T) {
+	c := newTestClient(t)
+	c.enrollNode("pop", "iad", 1)
+	older := c.machine.State()
+	c.enrollNode("site", "acme-1", 2)
+	current := c.machine.State()
+	require.NoError(t, c.machine.Restore(1, marshalState(t, older)))
+	held := c.machine.State()
+	c.restoreBackup(current, 2, false)
+	c.sendFinishRestore(buildLegacyFinishRestore(c.machine.State(), held))
+	knownbug.ExpectFailure(t, "journal/bug-second-restore-revokes-valid-nodes.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.NotNil(t, c.findSite("acme-1").Identity)
+	})
+}
+
 func TestIDSetMatchesBitOperations(t *testing.T) {
 	convertMask := func(mask uint64) idSet {
 		var ids []uint64
