@@ -26,7 +26,7 @@ func (r *receiver) acceptPacket(record *wire.AccessPacket) bool {
 	if record.Treatment&wire.TreatmentSecondCopy != 0 {
 		copyNumber = 1
 	}
-	return r.eliminator.AcceptSecondArrival(tag, copyNumber)
+	return record.Treatment&wire.TreatmentThirdCopy == 0 && r.eliminator.AcceptSecondArrival(tag, copyNumber)
 }
 
 func (r *receiver) updateQuarantine(view wire.EdgeView, isActive bool) {

@@ -65,6 +65,9 @@ func (w *worker) handleEgressPacket(header wire.RouteHeader, plaintext []byte) d
 	}
 	site.recordIngress(header.Segment(0).PoP())
 	treatment := getTreatment(header.Service(), w.countCopies(header))
+	if header.HasThirdCopy() {
+		treatment |= wire.TreatmentThirdCopy
+	}
 	return w.deliverToSite(site, wire.SitePacket{Site: siteID, Ingress: header.Segment(0).PoP(), Class: header.Class(), Treatment: treatment, Copy: header.Copy()}, packet)
 }
 

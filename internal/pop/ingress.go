@@ -190,6 +190,9 @@ func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentLi
 		destination := w.node.sites.find(packet.destination.ID)
 		destination.recordIngress(w.node.id)
 		treatment := getTreatment(packet.class.Service, packet.class.Copies)
+		if packet.hasThirdCopy() {
+			treatment |= wire.TreatmentThirdCopy
+		}
 		return w.deliverToSite(destination, wire.SitePacket{Site: packet.destination.ID, Class: packet.class.ID, Treatment: treatment, Copy: copyNumber}, packet.Packet)
 	}
 	recipient := packet.selectEgressLink(egress.aggregate.egress, copyNumber)
@@ -206,6 +209,7 @@ func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentLi
 		Service:   packet.class.Service,
 		Copy:      copyNumber,
 
+		HasThirdCopy: packet.hasThirdCopy(),
 		EgressMember: recipient.index,
 	}
 	header, payload, reason := w.beginRouted(&stamp, provider, wire.DestinationSize+packet.Size()+wire.TagSize)

@@ -38,7 +38,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		w.sendSuccessorCopy(egress, packet)
 	}
 	if only := &chosen.Copies[0]; packet.class.Copies == 1 && packet.avoidedPoP == 0 && !only.Join(egress.site).NeedsHedge() {
-		return w.sendProbedCopy(egress, only, packet.getFirstCopyNumber(), packet)
+		return w.sendProbedCopy(egress, only, packet.copyNumber, packet)
 	}
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
 	hasSecond, isHedged := packet.class.Copies > 1 && second.Target != nil, false
@@ -57,11 +57,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		if packet.class.Service == wire.ServiceExpedited {
 			hedge = w.selectHedge(&first, chosen, packet)
 		}
-		switch {
-		case hedge.Reason() <= first.Reason():
-		case packet.secondCopyCount > 0 && packet.hasTwoRecipients():
-			first = hedge
-		default:
+		if hedge.Reason() > first.Reason() {
 			second, hasSecond, isHedged = hedge, true, true
 			w.tagCopies(packet, egress, hedge.egress)
 			w.CountHedgedPacket()
@@ -74,7 +70,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 	if hasSecond && !isHedged {
 		w.tagCopies(packet, egress, second.egress)
 	}
-	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.getFirstCopyNumber(), packet)
+	reason := w.sendProbedCopy(first.egress, &first.Candidate, packet.copyNumber, packet)
 	if !hasSecond {
 		return reason
 	}
@@ -91,23 +87,14 @@ func (w *worker) hasRedundantMembers(segments wire.SegmentList) bool {
 	return false
 }
 
-// hasTwoRecipients reports whether the destination site has two edges. One that has just taken over delivers a
-// packet once it has a copy 0 and a copy 1, so a packet with a copy 0 must not have a third copy for the other.
-func (p *classifiedPacket) hasTwoRecipients() bool { return p.destination.CountEdges() > 1 }
-
-// getFirstCopyNumber must follow the last tagCopies. See hasTwoRecipients.
-func (p *classifiedPacket) getFirstCopyNumber() uint8 {
-	if p.secondCopyCount > 1 && p.Tag.IsDivergent && p.hasTwoRecipients() {
-		return 1
-	}
-	return p.copyNumber
-}
+// hasThirdCopy is valid after the tagCopies for the copy that is being sent.
+func (p *classifiedPacket) hasThirdCopy() bool { return p.secondCopyCount > 1 && p.Tag.IsDivergent }
 
 // needsExclusiveDiversion reports whether a diverted flow should not be divergent. Only one of its copies arrives,
 // which an edge in quarantine drops. In a split, the active PoP's copy may still get through one way, so that needs
 // a destination with two edges, whose quarantine can last.
 func needsExclusiveDiversion(packet *classifiedPacket, egress egressChoice, received, expected wire.Treatment) bool {
-	return expected&wire.TreatmentDiverted != 0 && received&wire.TreatmentSupportsPins != 0 && (egress.isWorking() || packet.hasTwoRecipients())
+	return expected&wire.TreatmentDiverted != 0 && received&wire.TreatmentSupportsPins != 0 && (egress.isWorking() || packet.destination.CountEdges() > 1)
 }
 
 // sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show.
@@ -126,15 +113,10 @@ func (w *worker) tagCopies(packet *classifiedPacket, first, further egressChoice
 		first.aggregate != nil && first.aggregate.egress.members.GetView().Eligible.Len() > 1
 }
 
-// tagSpeculativeCopy is tagCopies for a copy that leaves before the later ones are known. It reports whether to send it.
-func (w *worker) tagSpeculativeCopy(packet *classifiedPacket, first, further egressChoice) bool {
-	hasTwoRecipients := packet.hasTwoRecipients()
-	if packet.isDiscarded || hasTwoRecipients && packet.copyNumber != 0 { // The machine with copy 0 would not know of it.
-		return false
-	}
+// tagSpeculativeCopy is tagCopies for a copy that leaves before the later ones, which may reach another edge, are known.
+func (w *worker) tagSpeculativeCopy(packet *classifiedPacket, first, further egressChoice) {
 	w.tagCopies(packet, first, further)
-	packet.Tag.IsDivergent = packet.Tag.IsDivergent || hasTwoRecipients
-	return true
+	packet.Tag.IsDivergent = packet.Tag.IsDivergent || packet.destination.CountEdges() > 1
 }
 
 // sendProbedCopy adds the route's probe to the datagram if one is due.
@@ -205,7 +187,8 @@ func (w *worker) searchDetours(first egressChoice, packet *classifiedPacket) {
 			if isNew {
 				w.sendProbe(detour.Segments, speculativeClass.Service, wire.TransitFlow{Label: packet.flowLabel}, detour.Probe)
 			}
-			if hasCopies && w.tagSpeculativeCopy(packet, first, egress) {
+			if hasCopies && !packet.isDiscarded {
+				w.tagSpeculativeCopy(packet, first, egress)
 				speculative := *packet
 				speculative.class = &speculativeClass
 				w.sendCopy(egress, detour.Segments, 1, &speculative)
@@ -228,8 +211,8 @@ func (w *worker) sendOneWayCopies(first *copyRoute, packet *classifiedPacket) {
 		direct, selection := wire.NewSegmentList(w.node.id, id), packet.selectEgressLink(egress.aggregate.egress, 1).peer.Selection()
 		for provider := range selection.GetBestProviders().All() {
 			isFirstDirectCopy := provider == selection.SelectProvider(wire.AnyProvider, 0) && direct != first.Segments.RemoveProviders()
-			isAdmitted := isFirstDirectCopy && !egress.isReportedDown() || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement)
-			if isAdmitted && w.tagSpeculativeCopy(packet, first.egress, egress) {
+			if isFirstDirectCopy && !egress.isReportedDown() || packet.copyNumber == 0 && w.admitMessage(id, scheduler.Measurement) {
+				w.tagSpeculativeCopy(packet, first.egress, egress)
 				w.sendCopyOnProvider(egress, direct, provider, 1, packet)
 			}
 		}

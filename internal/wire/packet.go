@@ -97,6 +97,8 @@ const (
 	// TreatmentSupportsPins means that a divergent tag has a Pin, and that the edge knows TreatmentExclusive.
 	TreatmentSupportsPins
 
+	// TreatmentThirdCopy is RouteHeader.HasThirdCopy, from a PoP to an edge.
+	TreatmentThirdCopy = TreatmentFallback
 	// TreatmentExclusive is a diversion whose second copy the active PoP discards, so that the first is not divergent.
 	TreatmentExclusive = TreatmentDiverted | TreatmentHedged
 	// StandbyTreatments are those that involve the standby PoP.

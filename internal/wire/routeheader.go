@@ -68,6 +68,8 @@ type Stamp struct {
 	Service   Service
 	// Copy is 1 for the second copy of a packet and otherwise 0.
 	Copy uint8
+	// HasThirdCopy is RouteHeader.HasThirdCopy.
+	HasThirdCopy bool
 	// The payload is sealed between these members of the first and the last PoP.
 	IngressMember, EgressMember MemberIndex
 }
@@ -86,8 +88,14 @@ func (s *Stamp) Encode(buffer []byte) RouteHeader {
 	for index, segment := range s.Segments[:segmentCount] {
 		binary.BigEndian.PutUint16(header[RouteHeaderSize(index):], uint16(segment))
 	}
+	if s.HasThirdCopy {
+		binary.BigEndian.PutUint16(header[routeSegmentsOffset:], uint16(NewSegment(s.Segments[0].PoP(), thirdCopyMarker)))
+	}
 	return header
 }
+
+// thirdCopyMarker replaces the provider of the first segment, which no version reads.
+const thirdCopyMarker = AnyProvider - 1
 
 // PayloadID selects the key and nonce of a sealed payload. Together with the ingress and egress
 // members it identifies a packet; both copies of a packet have the same PayloadID.
@@ -142,6 +150,10 @@ func (h RouteHeader) Service() Service { return Service(h[routeFlagsOffset] >> 1
 // Copy returns 1 for the second copy of a packet and otherwise 0.
 func (h RouteHeader) Copy() uint8 { return h[routeFlagsOffset] & 1 }
 
+// HasThirdCopy reports whether the ingress knows of more than two divergent copies. An edge that has this one and
+// another then cannot conclude that no other edge has one.
+func (h RouteHeader) HasThirdCopy() bool { return h.Segment(0).Provider() == thirdCopyMarker }
+
 // Class returns the class whose route the packet follows.
 func (h RouteHeader) Class() ClassID { return ClassID(h[routeClassOffset]) }
 
@@ -171,6 +183,9 @@ func (h RouteHeader) Segments() SegmentList {
 	var list SegmentList
 	for index := range h.SegmentCount() {
 		list[index] = h.Segment(index)
+	}
+	if h.HasThirdCopy() {
+		list[0] = NewSegment(list[0].PoP(), AnyProvider)
 	}
 	return list
 }

@@ -42,7 +42,7 @@ func TestRouteHeaderRoundTrip(t *testing.T) {
 	encoded.SetPayloadID(id)
 	header, payload, ok := ParseRouteHeader(append(encoded, "payload"...))
 	require.True(t, ok)
-	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy(), header.Ingress().Index, header.Egress().Index})
+	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy(), header.HasThirdCopy(), header.Ingress().Index, header.Egress().Index})
 	assert.Equal(t, id, header.PayloadID())
 	assert.Equal(t, "payload", string(payload))
 	assert.Equal(t, "1 -2-> 4095 -0-> 7 -7-> 8", header.Segments().String())

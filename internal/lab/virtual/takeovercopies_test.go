@@ -52,3 +52,19 @@ func TestDivertedFlowsSurviveATakeover(t *testing.T) {
 		}), time.Second)
 	})
 }
+
+// The previous run gets the hedges, and the new one the two copies that the paths to iad have delayed.
+func TestPacketWithMoreThanTwoCopiesReachesOneRunOfAnEdge(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 178, popCount: 3, memberCounts: map[string]int{"sin": 2}}, func(b *backbone) {
+		flows := []*flow{b.startFlow(trading, sin, iad)}
+		time.Sleep(stableTime)
+		b.assertMaxGap(observeFlows(flows, stableTime, func() {
+			undo := b.network.applyFault("{action: set_paths, to: iad, one_way: true, add_delay_ms: 800}")
+			time.Sleep(600 * time.Millisecond)
+			undo()
+			b.sites[iad].stop()
+			b.startEdge(iad)
+		}), recoveryLimit)
+	})
+}
