@@ -26,6 +26,7 @@ func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 
 	c.backbone.requireScript("for i in 1 11; do ip address add 192.0.2.$i/24 dev underlay; ip address delete 192.0.2.$((i+1))/24 dev underlay; done")
 	client.waitForReply("10.2.0.1")
+	c.requireCLI("pop drain west --provider b --no-wait") // The wait is also for each undrained port, and this one has no address.
 	status := c.requireCLI("status --wait")
 	assert.Contains(t, status, "2 of 3 report")
 	assert.NotContains(t, status, "no PoP reports")
