@@ -109,6 +109,7 @@ func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket,
 	if sibling == nil {
 		return w.deliverPacket(attached, delivery, packet)
 	}
+	w.counters[stageTransit].add(len(packet.Data))
 	hop := mesh.Hop{
 		Peer: sibling.peer, Provider: sibling.peer.Selection().SelectProvider(wire.AnyProvider, 0),
 		IsTraffic: true, IsExpedited: delivery.Treatment&wire.TreatmentExpedited != 0,

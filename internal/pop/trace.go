@@ -79,6 +79,10 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 	case policy.Denied:
 		t.setOutcome(vasterlinev1.TraceResponse_DENIED, "policy %s denies the flow", t.Rule.GetPolicy())
 	case policy.Forward:
+		if decision.Destination.ID == source.ID {
+			t.setOutcome(vasterlinev1.TraceResponse_NO_ROUTE, "site %s owns %s itself, so its PoP does not send the packet back", source.Name, flow.Destination)
+			break
+		}
 		t.Class = decision.Class.Name
 		w.planTraceRoutes(t, flow, &classifiedPacket{source: source.ID, flowLabel: flow.Label(source.ID), destination: newDestinationSite(decision.Destination), class: decision.Class})
 	}

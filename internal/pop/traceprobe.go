@@ -123,7 +123,11 @@ func (w *worker) handleTraceReply(sender wire.PoPID, reply wire.TraceReply) {
 
 func (w *worker) describeNextPath(probe wire.TraceProbe, copyNumber uint8) wire.TracedPath {
 	if probe.Next.PoP() == 0 {
-		return w.describeAccessPath(w.node.sites.find(probe.Site), copyNumber)
+		site := w.node.sites.find(probe.Site)
+		if w.node.needsSibling(site) && w.gradeAccess(probe.Site, site).IsWorking() {
+			return wire.TracedPath{Provider: wire.AnyProvider, State: uint8(health.Avoided)} // Only the sibling knows more of its link.
+		}
+		return w.describeAccessPath(site, copyNumber)
 	}
 	next := w.config.findNeighbor(probe.Next.PoP())
 	if next == nil {

@@ -40,3 +40,21 @@ func TestThePoPFilterCoversSitesBeyondTheSiteLimit(t *testing.T) {
 		assert.Equal(t, []string{"site s2 is down; and 1 more"}, listCauses(query.List(s.store).Incidents))
 	})
 }
+
+func TestAnUndrainedPortHasTimeToRecover(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		for _, downtime := range []time.Duration{3 * time.Second, 12 * time.Second} {
+			s.Topology.PoPs[3].Ports[0].Drained = true
+			s.ApplyConfig()
+			s.Run(3 * time.Second)
+			s.setPorts(3, solver.PathDown, 0)
+			s.Run(3 * time.Second)
+			s.Topology.PoPs[3].Ports[0].Drained = false
+			s.ApplyConfig()
+			s.Run(downtime)
+			s.setPorts(3, solver.PathUp, 0)
+			s.Run(15 * time.Second)
+			assert.Len(t, s.listIncidents(), int(downtime/(10*time.Second)), downtime)
+		}
+	})
+}

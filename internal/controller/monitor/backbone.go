@@ -85,6 +85,24 @@ func (t *pathCounts) buildFault(subject Subject, name string, pop wire.PoPID) Fa
 	return fault
 }
 
+// findPortsOutOfService returns the ports that are drained, or have had no time to recover since.
+func (o *observer) findPortsOutOfService(current *Observation) map[Subject]*startup {
+	ports := map[Subject]*startup{}
+	for index, pop := range current.Topology.PoPs {
+		for _, provider := range current.Providers {
+			subject := NewSubject(vasterlinev1.Incident_PORT, uint32(pop.ID), 0, uint8(provider.Id))
+			if pop.Ports[provider.Id].Drained {
+				ports[subject] = &startup{current.Time.Add(undrainTimeout)}
+			} else if o.previous != nil {
+				if pending := o.previous.portsOutOfService[subject]; pending != nil && !pending.hasEnded(current.Time, current.IsPortUp(index, int(provider.Id))) {
+					ports[subject] = pending
+				}
+			}
+		}
+	}
+	return ports
+}
+
 func (o *Observation) findPathFaults(isInService []bool) {
 	if !o.HasReports() {
 		return
@@ -116,7 +134,7 @@ func (o *Observation) findProviderFaults(provider *vasterlinev1.Provider, isInSe
 	pops, id := o.Topology.PoPs, uint8(provider.Id)
 	var indexes []int
 	for index := range pops {
-		if port := pops[index].Ports[id]; isInService[index] && port.OutboundBps > 0 && !port.Drained {
+		if port := pops[index].Ports[id]; isInService[index] && port.OutboundBps > 0 && o.portsOutOfService[NewSubject(vasterlinev1.Incident_PORT, uint32(pops[index].ID), 0, id)] == nil {
 			indexes = append(indexes, index)
 		}
 	}

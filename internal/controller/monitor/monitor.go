@@ -51,7 +51,8 @@ type Observation struct {
 	// rootFaults holds the current and recent faults that can explain others.
 	rootFaults map[Subject]recentFault
 	// members has those that are expected to work.
-	members map[Subject]memberRecord
+	members           map[Subject]memberRecord
+	portsOutOfService map[Subject]*startup
 	// startingSiteCount counts the sites that are down, but have only just joined.
 	startingSiteCount uint32
 }
@@ -121,6 +122,7 @@ func (o *observer) observeNetwork(now time.Time, snapshot *planner.Snapshot, con
 		current.popStates = append(current.popStates, snapshot.GetPoPState(index))
 	}
 	isInService := o.findNodeFaults(current)
+	current.portsOutOfService = o.findPortsOutOfService(current)
 	current.findPathFaults(isInService)
 	o.updateSiteConfig(now, config)
 	o.observeSites(current, received, isInService)
