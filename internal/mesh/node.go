@@ -73,6 +73,8 @@ type Node struct {
 	timerQueues []*timerQueue
 	sessions    sessionTable
 	handshaker  *handshaker
+	// uplinkQueues holds the queue of each of an edge's uplinks that has a declared rate.
+	uplinkQueues [wire.MaxUplinks]atomic.Pointer[lineQueue]
 	// owners is indexed by Peer.slotIndex. It is nil with one receiving worker.
 	owners *[slotCount]ownership
 	// polledPortVersion is the link.Monitor.PortVersion for which all links have been polled.

@@ -30,12 +30,14 @@ type accessLine struct {
 	sampledTick, expeditedTick atomic.Uint32
 }
 
-// lineQueue holds the packets that are not expedited. The worker of the peer's timer sends them all, in order.
+// lineQueue holds the packets that are not expedited. The worker of timerQueue sends them all, in order.
 type lineQueue struct {
-	peer *Peer
+	timerQueue *timerQueue
 	// mutex may be taken under Peer.mutex, so no packet is sent under it.
 	mutex sync.Mutex
 	shaper.Queue
+	// recipients holds the peer of each entry.
+	recipients []*Peer
 	// isListed means that the queue is in a backlogList.
 	isListed bool
 }
@@ -66,9 +68,7 @@ func (p *Peer) updateLineRate(now time.Duration) {
 	}
 	switch {
 	case queue == nil && rateBps > 0:
-		queue = &lineQueue{peer: p}
-		queue.SetRate(rateBps)
-		line.queue.Store(queue)
+		line.queue.Store(p.createLineQueue(rateBps))
 	case queue == nil:
 	case rateBps > 0:
 		queue.SetRate(rateBps)
@@ -76,6 +76,40 @@ func (p *Peer) updateLineRate(now time.Duration) {
 		queue.RemoveLimit() // Later packets must not overtake those in the queue.
 	default:
 		line.queue.Store(nil)
+	}
+}
+
+// createLineQueue returns one queue for all peers of an edge's uplink with a declared rate, because they share that rate.
+func (p *Peer) createLineQueue(rateBps float64) *lineQueue {
+	queue := &lineQueue{timerQueue: p.timer.queue}
+	queue.SetRate(rateBps)
+	if p.role != RoleUplink || p.sendKbps.Load() == 0 {
+		return queue
+	}
+	shared := &p.node.uplinkQueues[p.uplink.Index]
+	shared.CompareAndSwap(nil, queue)
+	return shared.Load()
+}
+
+// ChargeLine accounts for lineBytes that one of otherSenderCount other members has sent on the line to the peer.
+func (p *Peer) ChargeLine(now time.Duration, lineBytes int, isExpedited bool, otherSenderCount int) {
+	queue := p.line.queue.Load()
+	if queue == nil {
+		return
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if isExpedited {
+		queue.ChargeBytes(now, lineBytes)
+	} else {
+		queue.ChargeForeignEntry(now, lineBytes, otherSenderCount)
+	}
+}
+
+// reportLineUsage skips an estimated rate, whose queueing delay already includes the other senders. The caller must hold no lock.
+func (w *Worker) reportLineUsage(hop Hop, lineBytes int) {
+	if w.backbone != nil && hop.Peer.sendKbps.Load() > 0 {
+		w.backbone.HandleLineUsage(hop, lineBytes)
 	}
 }
 
@@ -94,19 +128,23 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 		return true
 	}
 	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
 	if hop.IsExpedited {
-		queue.ChargeBytes(w.now, getLineSize(hop, record.Size()))
+		lineBytes := getLineSize(hop, record.Size())
+		queue.ChargeBytes(w.now, lineBytes)
+		queue.mutex.Unlock()
+		w.reportLineUsage(hop, lineBytes)
 		return true
 	}
+	defer queue.mutex.Unlock()
 	value := queue.PushEntry(w.now, record.Size())
 	if value == nil {
 		w.node.Drops.Add(drop.RateLimit, 1)
 		return false
 	}
+	queue.recipients = append(queue.recipients, hop.Peer)
 	if record.Encode(value); !queue.isListed {
 		queue.isListed = true
-		w.node.workers[slices.Index(w.node.timerQueues, hop.Peer.timer.queue)].addBacklog(queue)
+		w.node.workers[slices.Index(w.node.timerQueues, queue.timerQueue)].addBacklog(queue)
 	}
 	return false
 }
@@ -165,19 +203,23 @@ func (w *Worker) sendBacklog() time.Duration {
 
 // sendQueue returns link.Never once queue is empty.
 func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
-	hop := Hop{Peer: queue.peer, Provider: queue.peer.Selection().SelectProvider(wire.AnyProvider, 0), IsTraffic: true}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for {
 		switch value, isStale := queue.PopEntry(w.now); {
 		case isStale:
+			queue.popRecipient()
 			w.node.Drops.Add(drop.RateLimit, 1)
 		case value != nil:
-			queue.ChargeBytes(w.now, getLineSize(hop, len(value)))
+			peer := queue.popRecipient()
+			hop := Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsTraffic: true}
+			lineBytes := getLineSize(hop, len(value))
+			queue.ChargeEntry(w.now, lineBytes)
 			queue.mutex.Unlock()
 			// Holding the packet, or a handoff, would undo the pacing.
 			copy(w.beginOwnRecord(hop, wire.RecordPacket, len(value), 0), value)
 			w.EndRecord()
+			w.reportLineUsage(hop, lineBytes)
 			queue.mutex.Lock()
 		case queue.IsEmpty():
 			queue.isListed = false
@@ -186,4 +228,9 @@ func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
 			return queue.GetReleaseTime(w.now)
 		}
 	}
+}
+
+func (q *lineQueue) popRecipient() (peer *Peer) {
+	peer, q.recipients[0], q.recipients = q.recipients[0], nil, q.recipients[1:]
+	return peer
 }

@@ -41,6 +41,8 @@ type BackboneHandler interface {
 	RelayDatagram(peer *Peer, datagram []byte)
 	// HandleIdleSite reports an edge that has been silent for minutes.
 	HandleIdleSite(peer *Peer)
+	// HandleLineUsage reports a packet that is sent on a site's line with a declared rate.
+	HandleLineUsage(hop Hop, lineBytes int)
 	// RecordSend reports datagrams that are about to be sent. It must not send. If isOffsetDue is set,
 	// a wire.RecordPortOffset is added to them if it fits.
 	RecordSend(hop Hop, wireBytes int) (portOffset uint32, isOffsetDue bool)

@@ -95,6 +95,14 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 		return drop.SiteUnreachable
 	}
 	treatment, copyNumber := delivery.Treatment, delivery.Copy
+	if packet.Tag.IsDivergent && copyNumber != 0 {
+		treatment |= wire.TreatmentSecondCopy
+	}
+	// Among members, the first copy counts for the packet, even if the second has arrived before it.
+	isChargedPerCopy := packet.Tag.IsDivergent && w.node.hasSiblings()
+	if isChargedPerCopy && !w.applyDownloadRate(site, treatment, packet.Data) {
+		return drop.RateLimit
+	}
 	key := w.buildUsageKey(delivery.Site, delivery.Class, usage.Received, delivery.Ingress)
 	if !w.node.acceptCopy(site, w.Now(), redundancy.GetScopedTag(&packet), copyNumber) {
 		if packet.Tag.IsDivergent && copyNumber == 0 {
@@ -102,10 +110,10 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 		}
 		return drop.SecondCopy
 	}
-	if packet.Tag.IsDivergent && copyNumber != 0 {
-		treatment |= wire.TreatmentSecondCopy
-	}
 	w.counters[stageEgress].add(len(packet.Data))
+	if !isChargedPerCopy && !w.applyDownloadRate(site, treatment, packet.Data) {
+		return drop.RateLimit
+	}
 	reason := w.sendSitePacket(site, treatment, packet)
 	if reason == drop.None {
 		w.countPacket(key, &packet, copyNumber != 0)
@@ -150,9 +158,6 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 
 // sendSitePacket sends a valid IP packet to the site's edge or router.
 func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) drop.Reason {
-	if !w.applyTotalRate(site.rates.Load().download, packet.Data, treatment&wire.TreatmentExpedited != 0) {
-		return drop.RateLimit
-	}
 	if site.tunnel != nil {
 		return w.sendRouterPacket(site, packet.Data)
 	}

@@ -99,7 +99,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	treatment := getTreatment(packet.class.Service, packet.class.Copies)
 	source.recordPacket(w.Now())
 	class := packet.class.ID // The site's rate may demote the packet.
-	if !w.applySiteRate(source, packet) {
+	if !w.applySiteRate(source, packet, received) {
 		w.countSentPacket(packet, received, class, 0)
 		return drop.RateLimit
 	}
@@ -173,7 +173,7 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 		return
 	}
 	var ok bool
-	if w.scratch, ok = ippacket.AppendICMPError(w.scratch[:0], cause, reason); ok {
+	if w.scratch, ok = ippacket.AppendICMPError(w.scratch[:0], cause, reason); ok && w.applyDownloadRate(source, 0, w.scratch) {
 		w.sendSitePacket(source, 0, wire.Packet{Data: w.scratch})
 	}
 }

@@ -182,6 +182,9 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	if isUsageMessage(encoded) {
 		return w.handleUsageMessage(wire.MemberID{PoP: w.node.id, Index: sender.index}, encoded)
 	}
+	if wire.ParseMessageType(encoded) == wire.MessageSiteUsage {
+		return w.handleSiteUsage(sender, encoded)
+	}
 	if query, _, ok := wire.ParseMessage[wire.SiteQuery](encoded); ok {
 		w.answerSiteQuery(sender, query.Site)
 		return drop.None

@@ -6,36 +6,48 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/policy"
-	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// siteBurst is how far a site may send ahead of a class's rate.
-const siteBurst = 100 * time.Millisecond
+const (
+	// siteBurst is how far a site may send ahead of a class's rate.
+	siteBurst = 100 * time.Millisecond
+	// secondCopyMargin covers the difference between the backlogs that two members have for one rate.
+	secondCopyMargin = siteBurst / 4
+)
 
-// siteRates holds a bucket for each rate that one site has. It is immutable.
+// siteRates holds each rate that one site has. It is immutable.
 type siteRates struct {
-	byClass          map[wire.ClassID]*qos.Bucket
-	upload, download *qos.Bucket
+	byClass          map[wire.ClassID]*siteRate
+	upload, download *siteRate
 }
+
+// siteRate is one contracted rate. secondCopies is used only in a PoP of several members.
+type siteRate struct{ packets, secondCopies sharedBucket }
 
 // noSiteRates is shared by most sites, so that it stays in the CPU's cache.
 var noSiteRates siteRates
 
-// configureSiteBucket keeps the backlog of previous, which may be nil. It returns nil for a rate of 0.
-func configureSiteBucket(previous *qos.Bucket, rateMbps float64) (bucket *qos.Bucket) {
-	if rateMbps > 0 {
-		bucket = cmp.Or(previous, &qos.Bucket{})
-		bucket.SetRate(rateMbps * 1e6)
+// configureSiteRate keeps the backlogs of previous, which may be nil. It returns nil for a rate of 0.
+func configureSiteRate(previous *siteRate, id wire.RateID, rateMbps float64) *siteRate {
+	if rateMbps <= 0 {
+		return nil
 	}
-	return bucket
+	rate := cmp.Or(previous, &siteRate{sharedBucket{id: id}, sharedBucket{id: wire.RateID{Kind: id.Kind | wire.RateSecondCopy, Index: id.Index}}})
+	rate.packets.SetRate(rateMbps * 1e6)
+	rate.secondCopies.SetRate(rateMbps * 1e6)
+	return rate
 }
 
 func (t *siteTable) configureRates(attached *attachedSite, site *policy.Site) {
 	previous := cmp.Or(t.rates[site.ID], &noSiteRates)
-	rates := &siteRates{map[wire.ClassID]*qos.Bucket{}, configureSiteBucket(previous.upload, site.UploadMbps), configureSiteBucket(previous.download, site.DownloadMbps)}
+	rates := &siteRates{
+		byClass:  map[wire.ClassID]*siteRate{},
+		upload:   configureSiteRate(previous.upload, wire.RateID{Kind: wire.RateUpload}, site.UploadMbps),
+		download: configureSiteRate(previous.download, wire.RateID{Kind: wire.RateDownload}, site.DownloadMbps),
+	}
 	for class, rateMbps := range site.ClassRatesMbps {
-		rates.byClass[class] = configureSiteBucket(previous.byClass[class], rateMbps)
+		rates.byClass[class] = configureSiteRate(previous.byClass[class], wire.RateID{Kind: wire.RateClass, Index: uint8(class)}, rateMbps)
 	}
 	if len(rates.byClass) == 0 && rates.upload == nil && rates.download == nil {
 		rates = &noSiteRates
@@ -47,29 +59,70 @@ func (t *siteTable) configureRates(attached *attachedSite, site *policy.Site) {
 	attached.rates.Store(rates)
 }
 
-// applyTotalRate reports whether a packet is within total, which may be nil. Other packets cannot use up the burst of expedited ones.
-func (w *worker) applyTotalRate(total *qos.Bucket, packet []byte, isExpedited bool) bool {
+// findBucket returns nil unless the site has the contracted rate id.
+func (r *siteRates) findBucket(id wire.RateID) *sharedBucket {
+	var rate *siteRate
+	switch id.Kind &^ wire.RateSecondCopy {
+	case wire.RateUpload:
+		rate = r.upload
+	case wire.RateDownload:
+		rate = r.download
+	case wire.RateClass:
+		rate = r.byClass[wire.ClassID(id.Index)]
+	}
+	switch {
+	case rate == nil:
+		return nil
+	case id.Kind&wire.RateSecondCopy != 0:
+		return &rate.secondCopies
+	}
+	return &rate.packets
+}
+
+// applyRate reports whether packet is within rate. Another member counts the first copy of a second one. That passes
+// only while the first does too, because the destination would get the union of two members' choices.
+func (w *worker) applyRate(site *attachedSite, rate *siteRate, packet []byte, burst time.Duration, isSecondCopy bool) bool {
+	bucket, isAdmitted := &rate.packets, true
+	if isSecondCopy && w.node.hasSiblings() {
+		bucket, isAdmitted = &rate.secondCopies, rate.packets.GetBacklog(w.Now()) <= burst-secondCopyMargin
+	}
+	admittedBytes := 0
+	if isAdmitted = isAdmitted && bucket.AddBytes(w.Now(), len(packet), burst); isAdmitted {
+		admittedBytes = len(packet)
+	}
+	w.shareBucketUsage(site, bucket, admittedBytes)
+	return isAdmitted
+}
+
+// applyTotalRate is applyRate for total, which may be nil. Other packets cannot use up the burst of expedited ones.
+func (w *worker) applyTotalRate(site *attachedSite, total *siteRate, packet []byte, isExpedited, isSecondCopy bool) bool {
 	burst := siteBurst
 	if isExpedited {
 		burst *= 2
 	}
-	return total == nil || total.AddBytes(w.Now(), len(packet), burst)
+	return total == nil || w.applyRate(site, total, packet, burst, isSecondCopy)
+}
+
+// applyDownloadRate reports whether a packet for site is within its download rate.
+func (w *worker) applyDownloadRate(site *attachedSite, treatment wire.Treatment, packet []byte) bool {
+	return w.applyTotalRate(site, site.rates.Load().download, packet, treatment&wire.TreatmentExpedited != 0, treatment&wire.TreatmentSecondCopy != 0)
 }
 
 // applySiteRate moves a packet beyond its site's rate to the bulk class. It returns false if the
 // packet must be dropped, because it is bulk already or no such class exists, or it exceeds the site's total.
-func (w *worker) applySiteRate(source *attachedSite, packet *classifiedPacket) bool {
-	rates := source.rates.Load()
-	bucket := rates.byClass[packet.class.ID]
-	if bucket == nil || bucket.AddBytes(w.Now(), len(packet.Data), siteBurst) {
-		return w.applyTotalRate(rates.upload, packet.Data, packet.class.Service == wire.ServiceExpedited)
+func (w *worker) applySiteRate(source *attachedSite, packet *classifiedPacket, received wire.Treatment) bool {
+	// The first copy of a diverted packet is at another PoP, so this one stands for it.
+	rates, isSecondCopy := source.rates.Load(), received&(wire.TreatmentSecondCopy|wire.TreatmentDiverted) == wire.TreatmentSecondCopy
+	rate := rates.byClass[packet.class.ID]
+	if rate == nil || w.applyRate(source, rate, packet.Data, siteBurst, isSecondCopy) {
+		return w.applyTotalRate(source, rates.upload, packet.Data, packet.class.Service == wire.ServiceExpedited, isSecondCopy)
 	}
 	if packet.class.Service == wire.ServiceBulk || w.config.bulkClass == nil {
 		return false
 	}
 	packet.class = w.config.bulkClass
 	w.demotedCounter.add(len(packet.Data))
-	return w.applySiteRate(source, packet)
+	return w.applySiteRate(source, packet, received)
 }
 
 // findBulkClass returns the bandwidth class with the lowest ID, or nil.

@@ -30,6 +30,8 @@ type attachedSite struct {
 	// assignments is indexed by edge.
 	assignments [wire.MaxEdges]assignmentCache
 	rates       atomic.Pointer[siteRates]
+	// sharedUsage is nil until a member of a PoP with several has counted a packet against a rate of the site.
+	sharedUsage atomic.Pointer[sharedUsage]
 	// ingresses is a bitmap of the PoPs that have sent to the site since its link last failed, by ID modulo 128.
 	ingresses [2]atomic.Uint64
 	// fragments is nil until the site sends one.

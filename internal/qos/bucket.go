@@ -34,6 +34,13 @@ func (b *Bucket) LimitBacklog(now, maxBacklog time.Duration) {
 	}
 }
 
+// RaiseBacklog makes the backlog at least minBacklog.
+func (b *Bucket) RaiseBacklog(now, minBacklog time.Duration) {
+	if b.GetBacklog(now) < minBacklog {
+		b.emptyAt.Store(int64(now + minBacklog))
+	}
+}
+
 // GetBacklog returns how long the bucket needs to drain.
 func (b *Bucket) GetBacklog(now time.Duration) time.Duration {
 	return max(time.Duration(b.emptyAt.Load())-now, 0)

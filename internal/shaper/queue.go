@@ -30,8 +30,12 @@ const (
 
 // Queue is a paced FIFO that drops at its tail. It is not safe for concurrent use. The zero value has no rate limit.
 type Queue struct {
-	bucket  qos.Bucket
-	maxSize int
+	bucket qos.Bucket
+	// shareBucket omits the entries of the line's other senders, and counts its own several times. An entry is also
+	// due by this bucket, so that no sender can starve another.
+	shareBucket      qos.Bucket
+	otherSenderCount int
+	maxSize          int
 	// Entries are appended to back, and read from front at frontOffset. The two swap when front is exhausted.
 	front, back []byte
 	frontOffset int
@@ -40,6 +44,7 @@ type Queue struct {
 // SetRate sets the rate of the line, in bits per second.
 func (q *Queue) SetRate(rateBps float64) {
 	q.bucket.SetRate(rateBps)
+	q.shareBucket.SetRate(rateBps)
 	q.maxSize = int(min(rateBps/8*queueDuration.Seconds(), maxQueueSize))
 }
 
@@ -49,6 +54,25 @@ func (q *Queue) RemoveLimit() { q.SetRate(math.Inf(1)) }
 // ChargeBytes accounts for a packet that passes the queue.
 func (q *Queue) ChargeBytes(now time.Duration, lineBytes int) {
 	q.bucket.AddBytes(now, lineBytes, queueDuration)
+	q.shareBucket.AddBytes(now, lineBytes, queueDuration)
+}
+
+// ChargeEntry accounts for a result of PopEntry.
+func (q *Queue) ChargeEntry(now time.Duration, lineBytes int) {
+	q.bucket.AddBytes(now, lineBytes, maxPacketAge)
+	q.shareBucket.LimitBacklog(now, queueDuration)
+	// The guaranteed shares leave one share spare, which drains any excess.
+	q.shareBucket.AddBytes(now, lineBytes*(q.otherSenderCount+2), maxPacketAge)
+}
+
+// ChargeForeignEntry accounts for an entry that one of otherSenderCount other queues has sent on the same line.
+func (q *Queue) ChargeForeignEntry(now time.Duration, lineBytes, otherSenderCount int) {
+	q.bucket.AddBytes(now, lineBytes, maxPacketAge)
+	q.otherSenderCount = otherSenderCount
+}
+
+func (q *Queue) getBacklog(now time.Duration) time.Duration {
+	return min(q.bucket.GetBacklog(now), q.shareBucket.GetBacklog(now))
 }
 
 // IsEmpty reports whether no entry waits.
@@ -68,9 +92,9 @@ func (q *Queue) PushEntry(now time.Duration, valueSize int) []byte {
 }
 
 // PopEntry returns the next value if it is due, or nil. It is valid until the next PopEntry. The caller
-// discards it if it is stale, and otherwise calls ChargeBytes.
+// discards it if it is stale, and otherwise calls ChargeEntry.
 func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
-	if q.IsEmpty() || q.bucket.GetBacklog(now) > maxBurst {
+	if q.IsEmpty() || q.getBacklog(now) > maxBurst {
 		return nil, false
 	}
 	if q.frontOffset == len(q.front) {
@@ -84,5 +108,5 @@ func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
 
 // GetReleaseTime returns when to call PopEntry again.
 func (q *Queue) GetReleaseTime(now time.Duration) time.Duration {
-	return now + max(q.bucket.GetBacklog(now)-maxBurst, 0) + releaseInterval
+	return now + max(q.getBacklog(now)-maxBurst, 0) + releaseInterval
 }

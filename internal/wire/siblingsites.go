@@ -11,6 +11,7 @@ const (
 	MessageSiteQuery MessageType = iota + 96
 	MessageSiteReply
 	MessageSitePacket
+	MessageSiteUsage
 )
 
 // SiteQuery asks for a SiteReply.

@@ -88,6 +88,8 @@ type backboneOptions struct {
 	// uplinkCount is per site. With hasMeteredBackup, all but the first are metered.
 	uplinkCount      int
 	hasMeteredBackup bool
+	// uplinkMbps, if set, is declared for both directions of the uplinks of the site iad.
+	uplinkMbps float64
 	// initialFaults are in effect before any node starts.
 	initialFaults []string
 	// wrapTime, if set, is how long after its start each node's wire.Timestamp wraps.

@@ -20,6 +20,9 @@ var download = trafficKind{0, 5 * time.Millisecond, 1400}
 func (b *backbone) listUplinks(site int) (uplinks []edge.Uplink) {
 	for index, address := range addressPlan.ListUplinkAddresses(site, b.network.topology.UplinkCount) {
 		uplinks = append(uplinks, edge.Uplink{Address: address, IsMetered: index > 0 && b.options.hasMeteredBackup})
+		if site == iad {
+			uplinks[index].UploadMbps, uplinks[index].DownloadMbps = b.options.uplinkMbps, b.options.uplinkMbps
+		}
 	}
 	return uplinks
 }
