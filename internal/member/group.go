@@ -138,7 +138,7 @@ func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toC
 
 // RecordNotice takes the eligible members from a node that is nearer to the PoP.
 func (g *Group) RecordNotice(eligible wire.MemberSet) {
-	g.update(func() { g.reported = g.joined &^ eligible })
+	g.update(func() { g.reported, g.undrained = g.joined&^eligible, g.undrained&^eligible })
 }
 
 // AvoidMembers prefers the other eligible members until ExpireAvoidance is called with end.

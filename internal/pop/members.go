@@ -56,6 +56,7 @@ type self struct {
 	announced      announcement
 	// pendingAnnouncementCount is how often announced has yet to be sent.
 	pendingAnnouncementCount int
+	indirect                 indirectAnnouncement
 }
 
 // announcement is the part of a status that must not wait for the next probe.
@@ -103,6 +104,7 @@ func (n *Node) updateMemberStatus() {
 		n.announceToEdges()
 	}
 	n.announceToPoPs(config)
+	n.announceToIndirectPoPs(now, config)
 	n.announceRouters(now)
 	n.sendSiteWatches(now)
 	n.sendPathSuspicions(config)

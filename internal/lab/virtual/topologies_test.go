@@ -152,3 +152,29 @@ func TestRollingRestartOfBothPoPsLosesNoFirstPacket(t *testing.T) {
 		}
 	})
 }
+
+func TestIdlePoPWithoutACommonProviderFollowsTheMembers(t *testing.T) {
+	for _, isDrained := range []bool{true, false} {
+		t.Run(fmt.Sprint("drained=", isDrained), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 3002, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+				first, second := b.pops[iad].object, b.pops[lhr].object
+				first.Ports, second.Ports = first.GetPorts()[:2], second.GetPorts()[2:]
+				b.putObjects(v1.NewObject(first), v1.NewObject(second))
+				b.assignSitePoPs([][]int{{iad}, {lhr}})
+				for _, process := range b.members[lhr] {
+					if isDrained {
+						b.drainAndStopMember(process)
+					} else {
+						process.stop()
+					}
+					time.Sleep(recoveryLimit)
+					assert.Zero(b.t, b.countLostQueries(0, 0, 1))
+					b.startMember(process)
+					b.setMemberDrained(process, false)
+					time.Sleep(rejoinTime)
+				}
+			})
+		})
+	}
+}
