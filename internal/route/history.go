@@ -38,7 +38,7 @@ type entryVersion struct {
 func ReadLogs(paths ...string) (*History, error) {
 	history := &History{tables: map[tableKey]loggedTable{}, epochs: map[wire.Epoch]bool{}}
 	for _, path := range paths {
-		for _, name := range []string{path + rotatedSuffix, path} {
+		for _, name := range []string{path + RotatedSuffix, path} {
 			if err := history.readFile(name); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return nil, err
 			}

@@ -20,8 +20,8 @@ import (
 
 const (
 	logHeader = "vasterline epoch log 1\n"
-	// rotatedSuffix names the previous file of a log.
-	rotatedSuffix = ".1"
+	// RotatedSuffix names the previous file of a log.
+	RotatedSuffix = ".1"
 )
 
 // Log records published epochs, so that the list in a captured packet can be checked against its
@@ -102,7 +102,7 @@ func (l *Log) Close() error { return l.file.Close() }
 
 func (l *Log) rotate() error {
 	full := l.file
-	if err := os.Rename(full.Name(), full.Name()+rotatedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(full.Name(), full.Name()+RotatedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	next, err := OpenLog(full.Name(), l.maxSize)

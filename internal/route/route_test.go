@@ -103,7 +103,7 @@ func TestHistoryMatchesTablesAcrossCrashAndRotation(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(path, info.Size()-5))
 	appendEpochs(t, path, 2*info.Size(), tables[lostEpoch:])
-	require.FileExists(t, path+rotatedSuffix)
+	require.FileExists(t, path+RotatedSuffix)
 
 	history, err := ReadLogs(path, path+"-missing")
 	require.NoError(t, err)

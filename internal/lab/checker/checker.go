@@ -94,6 +94,7 @@ func Check(input Input) *report.Report {
 	slices.SortStableFunc(c.report.Violations, func(a, b report.Violation) int {
 		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.TimeSeconds, b.TimeSeconds))
 	})
+	c.checkHost()
 	return c.report
 }
 

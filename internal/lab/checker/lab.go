@@ -9,6 +9,10 @@ const (
 	maxLatenessMs        = 5
 	latenessQuantile     = 0.99
 	maxSocketDropPercent = 0.01
+
+	maxStealPercent = 5
+	// Other programs starve the nodes only if the cores are mostly busy.
+	maxOtherProgramsPercent, minIdlePercent = 10, 25
 )
 
 // checkLab reports on the lab itself: whether it kept up, its size and what it used.
@@ -31,6 +35,19 @@ func (c *checker) checkLab() {
 	c.report.Valid = max(lab.EmulatorLatenessP99Ms, lab.GeneratorLatenessP99Ms) <= maxLatenessMs && lab.EmulatorDropPercent <= maxSocketDropPercent
 	c.reportProcesses()
 	c.reportOverhead()
+}
+
+// checkHost must follow the verdicts. Nodes have the lowest priority, so a busy host starves them first, which can only make a run fail.
+func (c *checker) checkHost() {
+	host, lab := c.Run.Host, &c.report.Lab
+	others, total := host.Programs-host.Supervisor, (host.Steal + host.Idle + host.Interrupts + host.Programs).Seconds()
+	for _, process := range c.Run.Processes {
+		others -= process.CPUTime
+	}
+	lab.StealPercent, lab.OtherProgramsPercent = computePercent(host.Steal.Seconds(), total), computePercent(max(others, 0).Seconds(), total)
+	isStarved := lab.StealPercent > maxStealPercent || lab.OtherProgramsPercent > maxOtherProgramsPercent && computePercent(host.Idle.Seconds(), total) < minIdlePercent
+	lab.MayHaveStarvedNodes = isStarved && c.report.ExitCode() == report.ExitBroken
+	c.report.Valid = c.report.Valid && !lab.MayHaveStarvedNodes
 }
 
 func (c *checker) reportProcesses() {

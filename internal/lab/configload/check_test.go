@@ -140,3 +140,16 @@ func BenchmarkCheckOneHour(b *testing.B) {
 		require.Empty(b, history.Check().Violations)
 	}
 }
+
+// Each subset of the slow reads is a state of a search, which takes them in the wrong order first.
+func TestManyConcurrentReadsNeedNoSearch(t *testing.T) {
+	write := newPut(1, client.Applied)
+	write.Interval = evidence.Interval{Start: 0, End: time.Minute}
+	history := &History{Operations: []Operation{write}}
+	for index := range 61 {
+		read := newRead(WriteID(1 - index/60))
+		read.Interval = evidence.Interval{Start: time.Duration(1 + index), End: time.Minute}
+		history.Operations = append(history.Operations, read)
+	}
+	assert.Empty(t, history.Check().Violations)
+}

@@ -130,7 +130,30 @@ func newModel(initial WriteID, segment []Operation) porcupine.Model {
 	}
 }
 
+// findGreedyOrder reports whether model accepts the order that takes each operation as early as it is legal, and a write only
+// when nothing else is. That finds any order that exists, unless a write's outcome is unknown. segment is sorted by start.
+func findGreedyOrder(model porcupine.Model, segment []Operation) bool {
+	state, remaining := model.Init(), slices.Clone(segment)
+	for len(remaining) > 0 {
+		chosen, chosenState, earliestEnd := -1, state, evidence.Forever
+		for index := 0; index < len(remaining) && remaining[index].Start <= earliestEnd; index++ {
+			earliestEnd = min(earliestEnd, remaining[index].End)
+			if isLegal, next := model.Step(state, &remaining[index], nil); isLegal && (chosen < 0 || next == state) {
+				chosen, chosenState = index, next
+			}
+		}
+		if chosen < 0 {
+			return false
+		}
+		state, remaining = chosenState, slices.Delete(remaining, chosen, chosen+1)
+	}
+	return true
+}
+
 func checkSegment(result *Result, initial WriteID, segment []Operation) bool {
+	if findGreedyOrder(newModel(initial, segment), segment) {
+		return true
+	}
 	history := make([]porcupine.Operation, len(segment))
 	for index := range segment {
 		history[index] = porcupine.Operation{Input: &segment[index], Call: int64(segment[index].Start), Return: int64(segment[index].End)}

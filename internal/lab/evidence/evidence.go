@@ -28,6 +28,7 @@ type Run struct {
 	Wire      Wire
 	Emulator  EmulatorHealth
 	Processes []ProcessUsage
+	Host      HostTimes
 }
 
 // Site is a customer site as configured at time 0.

@@ -80,6 +80,10 @@ type Lab struct {
 	EmulatorDropPercent    float64 `json:"emulator_drop_percent"`
 	UnsentPackets          int     `json:"unsent_packets"`
 	UntrackedHops          int     `json:"untracked_hops"`
+	// These are shares of the lab's cores.
+	StealPercent         float64 `json:"steal_percent"`
+	OtherProgramsPercent float64 `json:"other_programs_percent"`
+	MayHaveStarvedNodes  bool    `json:"may_have_starved_nodes"`
 }
 
 // Scale is the size of the lab as it ran.

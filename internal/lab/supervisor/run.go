@@ -16,7 +16,6 @@ import (
 	"vasterline.dev/vasterline/internal/lab/scenario"
 	"vasterline.dev/vasterline/internal/lab/traffic"
 	"vasterline.dev/vasterline/internal/lab/worker"
-	"vasterline.dev/vasterline/internal/route"
 )
 
 const (
@@ -54,7 +53,10 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 		l.tasks.Go(func() { load.Run(ctx, l.origin, s.Duration) })
 	}
 	var usages []evidence.ProcessUsage
-	l.tasks.Go(func() { usages = l.measureUsage(ctx) })
+	var hostTimes evidence.HostTimes
+	l.tasks.Go(func() { usages, hostTimes = l.measureUsage(ctx) })
+	logs := l.newEpochLogs()
+	l.tasks.Go(func() { logs.keepFilesFor(ctx, s.Duration-l.readTime()) })
 	activeEvents, err := l.playEvents(ctx)
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	l.tasks.Wait()
-	input.Run.Processes = usages
+	input.Run.Processes, input.Run.Host = usages, hostTimes
 	if load != nil {
 		// The final audit needs a majority. Nothing from here on is part of the evidence.
 		for index, action := range activeEvents {
@@ -80,7 +82,7 @@ func (l *Lab) Run(ctx context.Context) (*report.Report, error) {
 	}
 	l.printEvent("check the promises")
 	l.stopNodes() // frees the cores, and completes the epoch logs
-	if input.Epochs, err = l.readEpochLogs(); err != nil {
+	if input.Epochs, err = logs.readHistory(); err != nil {
 		return nil, err
 	}
 	return checkPromises(ctx, input)
@@ -121,18 +123,18 @@ func (l *Lab) prepareConfigLoad(ctx context.Context) (*configload.Load, error) {
 	return configload.Prepare(ctx, options)
 }
 
-// measureUsage returns the CPU time of each node between time 0 and the end of the scenario.
-func (l *Lab) measureUsage(ctx context.Context) []evidence.ProcessUsage {
+// measureUsage returns the CPU time of each node and of the host between time 0 and the end of the scenario.
+func (l *Lab) measureUsage(ctx context.Context) ([]evidence.ProcessUsage, evidence.HostTimes) {
 	duration := l.Plan.Scenario.Duration
 	_ = ctxtime.Sleep(ctx, -l.readTime()) // Run discards the result if ctx ends
 	l.printEvent("send %d flows for %v", len(l.Plan.Flows), duration)
-	initial := l.readUsage()
+	initial, initialHost := l.readUsage(), readHostTimes()
 	_ = ctxtime.Sleep(ctx, duration-l.readTime())
 	usages := l.readUsage()
 	for index := range usages {
 		usages[index].CPUTime -= initial[index].CPUTime
 	}
-	return usages
+	return usages, readHostTimes().Sub(initialHost)
 }
 
 func (l *Lab) collectEvidence(ctx context.Context) (checker.Input, error) {
@@ -154,12 +156,4 @@ func (l *Lab) collectEvidence(ctx context.Context) (checker.Input, error) {
 		}
 	}
 	return checker.Input{Scenario: l.Plan.Scenario, Network: l.network, FaultSets: l.faultSets, Run: &run}, err
-}
-
-func (l *Lab) readEpochLogs() (*route.History, error) {
-	var paths []string
-	for _, n := range l.controllers {
-		paths = append(paths, n.getPath(epochLogName))
-	}
-	return route.ReadLogs(paths...)
 }
