@@ -164,7 +164,7 @@ func (n *Node) addLink(remote *neighbor, endpoint mesh.MemberEndpoint) *memberLi
 	added := &memberLink{pop: remote, index: endpoint.Index}
 	added.peer, added.capacity = n.mesh.NewPeer(endpoint.PublicKey, mesh.RoleNeighbor, added), capacity.NewPeer(added, remote.id)
 	added.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
-		return n.capacity.AdmitsBulk(now, added.capacity, provider, true)
+		return n.capacity.AdmitsBulk(now, added.capacity, provider, false) // No plan has room for a test at the peer's port.
 	})
 	remote.changedAt.Store(int64(n.mesh.Now()))
 	remote.members.ForgetMember(added.index)

@@ -135,7 +135,7 @@ func (n *neighbor) reportDemands(report *controlv1.Report) {
 		if demand := traffic.GetDemand(); demand.FlowCount > 0 {
 			report.Demands = append(report.Demands, &controlv1.Demand{
 				Egress: uint32(n.id), Class: uint32(traffic.class), OfferedBps: uint64(math.Ceil(demand.RateBps)), FlowCount: uint32(demand.FlowCount),
-				PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)),
+				PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)), LargeFlowsBps: traffic.ListLargeFlows(),
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package qos
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,11 +21,13 @@ const (
 	// maxBacklog on none.
 	fairBacklog = 25 * time.Millisecond
 	maxBacklog  = 80 * time.Millisecond
-	// A latency class is not paced, so its backlog is in the provider's queue. Flows that are new or
+	// A latency class is not paced, so its backlog is in the provider's queue. Flows that are
 	// beyond their share add a random part of nonconformingMargin to fairBacklog, and leave the rest
 	// of that queue to the others.
 	nonconformingMargin = 12 * time.Millisecond
 	shareBurst          = 50 * time.Millisecond
+	// A tenantShare admits packets up to these backlogs, which leave room for the flows within their own shares.
+	maxLatencyBurstBacklog, maxBulkBurstBacklog = 45 * time.Millisecond, 60 * time.Millisecond
 	// latencyTolerance lets a latency class exceed its limits until the next epoch. Routes are
 	// planned far enough below capacity to carry that.
 	latencyTolerance = 1.15
@@ -35,13 +38,17 @@ const (
 
 // Aggregate is the traffic of one class to one egress PoP. It is safe for concurrent use.
 type Aggregate struct {
-	mutex       sync.Mutex
-	routes      *Routes
-	flowsByKey  map[flowKey]*flow
-	flows       []*flow // Oldest first.
-	flowCounts  map[wire.TenantID]int
-	meanFlowBps float64
-	demand      Demand
+	mutex         sync.Mutex
+	routes        *Routes
+	flowsByKey    map[flowKey]*flow
+	flows         []*flow // Oldest first.
+	flowCounts    map[wire.TenantID]int
+	meanFlowBps   float64
+	demand        Demand
+	largeFlowsBps []float32
+	updatedAt     time.Duration
+	// spilledShortFlows measures those that take none of the routes.
+	spilledShortFlows shortFlowMeter
 	// These are the arguments of SetSiblingLoads.
 	siblingLoads     []*controlv1.RouteLoad
 	withheldFraction float64
@@ -54,6 +61,12 @@ type Aggregate struct {
 type Demand struct {
 	RateBps, PacketsPerSecond float64
 	FlowCount                 int
+}
+
+func (d *Demand) addDemand(other Demand) {
+	d.RateBps += other.RateBps
+	d.PacketsPerSecond += other.PacketsPerSecond
+	d.FlowCount += other.FlowCount
 }
 
 // Routes is one immutable set of an aggregate's routes.
@@ -72,11 +85,15 @@ type routeState struct {
 	index        atomic.Int32
 	prepaidBytes atomic.Int32
 	hash         uint32
+	// backlogDivisor is a float32 of at least 1. It lets the bursts of a member whose tenants are within their
+	// shares be as large as those of the whole route.
+	backlogDivisor atomic.Uint32
 	// These are guarded by Aggregate.mutex. loadBps includes siblingBps, the sum of siblingLoads.
 	limitBps, loadBps, siblingBps float64
 	siblingLoads                  []*controlv1.RouteLoad
 	// siblingFraction is the part of the limit that falls to the flows of other members.
 	siblingFraction float64
+	tenantShares    map[wire.TenantID]*tenantShare
 
 	workers [wire.MaxWorkers]struct {
 		_           [60]byte
@@ -106,7 +123,8 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 		if oldIndex := slices.IndexFunc(previous.planned, func(old route.Route) bool { return old.Segments == added.Segments }); oldIndex >= 0 {
 			state = previous.states[oldIndex]
 		} else {
-			state = &routeState{hash: hashRoute(added.Segments)}
+			state = &routeState{hash: hashRoute(added.Segments), tenantShares: map[wire.TenantID]*tenantShare{}}
+			state.backlogDivisor.Store(math.Float32bits(1))
 		}
 		a.routes.states[index], state.limitBps = state, max(float64(added.LimitBps), 1)
 		state.index.Store(int32(index))
@@ -137,6 +155,26 @@ func (r *Routes) getMaxBacklog(f *flow) time.Duration {
 		return maxBacklog
 	}
 	return fairBacklog + rand.N(nonconformingMargin)
+}
+
+// takeShare counts a packet against the share of f or else that of its tenant, and reports whether it was within one.
+// A packet that the route cannot take at backlog uses up neither.
+func (r *Routes) takeShare(now, backlog time.Duration, f *flow, wireBytes int) bool {
+	if f.hasShare.Load() {
+		if backlog <= r.getMaxBacklog(f) && f.takeShare(now, wireBytes) {
+			return true
+		}
+		if !f.isConforming.Load() {
+			return false
+		}
+	}
+	share, limit := f.tenantShare.Load(), maxLatencyBurstBacklog
+	if !share.isConforming.Load() {
+		limit = fairBacklog + rand.N(nonconformingMargin)
+	} else if r.isBulk {
+		limit = maxBulkBurstBacklog
+	}
+	return backlog <= limit && share.bucket.AddBytes(now, wireBytes, shareBurst)
 }
 
 // findIndex returns -1 unless state, which may be nil, is one of r.
@@ -188,16 +226,16 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 		packet.WireBytes = int(float64(packet.WireBytes) * latencyTolerance)
 	}
 	state := r.states[index]
-	backlog := state.bucket.GetBacklog(now)
-	// A packet that the route cannot take must not use up its flow's share.
-	isWithinShare := backlog < fairBacklog/2 || backlog <= r.getMaxBacklog(f) && f.takeShare(now, packet.WireBytes)
+	divisor := float64(math.Float32frombits(state.backlogDivisor.Load()))
+	backlog := time.Duration(float64(state.bucket.GetBacklog(now)) / divisor)
+	isWithinShare := backlog < fairBacklog/2 || r.takeShare(now, backlog, f, packet.WireBytes)
 	if backlog > fairBacklog && !isWithinShare {
 		return Decision{RouteIndex: index, IsExcess: true, IsFlooding: isFlooding}
 	}
 	creditBytes := &state.workers[workerIndex].creditBytes
 	if *creditBytes -= int32(packet.WireBytes); *creditBytes < 0 {
 		prepaidBytes := state.prepaidBytes.Load()
-		state.bucket.AddBytes(now, int(prepaidBytes-*creditBytes), 2*maxBacklog)
+		state.bucket.AddBytes(now, int(prepaidBytes-*creditBytes), time.Duration(divisor*float64(2*maxBacklog)))
 		*creditBytes = prepaidBytes
 	}
 	if !r.isBulk && !isFlooding {
@@ -208,8 +246,11 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 
 func (f *flow) countPacket(now time.Duration, wireBytes int) {
 	f.counter.Add(packetUnit + uint64(wireBytes))
-	if f.lastPacketAt.Load() != int64(now) {
+	if gap := int64(now) - f.lastPacketAt.Load(); gap != 0 {
 		f.lastPacketAt.Store(int64(now))
+		if gap > f.longestGap.Load() {
+			f.longestGap.Store(gap)
+		}
 	}
 }
 
@@ -234,22 +275,19 @@ func (a *Aggregate) resolveKey(key flowKey) flowKey {
 
 // pinFlow returns the flow of key, with a route. firstBytes is the size of its first packet if it is new.
 func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flow {
-	// Enough for a call to start on a route that another tenant has filled.
-	const initialRateBps = 200e3
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	key = a.resolveKey(key)
 	f := a.flowsByKey[key]
 	if f == nil {
 		a.flowCounts[key.tenant]++
-		f = &flow{flowKey: key, rateBps: a.meanFlowBps, measuredCounter: packetUnit + uint64(firstBytes), measuredAt: now}
+		f = &flow{flowKey: key, rateBps: a.meanFlowBps, measuredCounter: packetUnit + uint64(firstBytes), measuredAt: now, startedAt: now}
 		if f.rateBps == 0 { // All flows return at once after a drain, so too low a rate overfills the first route.
-			const callPacketsPerSecond = 50
+			const initialRateBps, callPacketsPerSecond = 200e3, 50
 			f.rateBps = max(initialRateBps, 8*callPacketsPerSecond*float64(firstBytes))
 		}
 		f.aggregate.Store(a)
 		f.lastPacketAt.Store(int64(now))
-		f.share.SetRate(initialRateBps)
 		a.flowsByKey[key], a.flows = f, append(a.flows, f)
 	}
 	if a.routes.findIndex(f.route.Load()) < 0 {
@@ -269,23 +307,54 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	previous := a.demand
-	a.demand = Demand{}
 	a.removeFlows(func(f *flow) bool { return now-time.Duration(f.lastPacketAt.Load()) > flowTimeout })
-	for _, f := range a.flows {
-		if f.measureRate(now); f.isMeasured && f.rateBps > 0 {
-			a.demand.RateBps += f.rateBps
-			a.demand.PacketsPerSecond += f.rateBps * f.packetsPerBit
-			a.demand.FlowCount++
-		}
-	}
+	a.demand = a.measureDemand(now)
 	a.meanFlowBps = a.demand.RateBps / float64(max(a.demand.FlowCount, 1))
 	if a.routes != nil {
+		a.largeFlowsBps = a.measureLargeFlows()
 		a.assignSiblingLoads()
 		a.moveExcess(true)
 		a.selectSurplusFlows(now)
-		a.divideRoutes()
+		a.divideRoutes(now)
 	}
 	return a.demand.RateBps > previous.RateBps*surgeFactor+surgeBps
+}
+
+// measureDemand sums the rates of the flows, and what the short ones among them have sent.
+func (a *Aggregate) measureDemand(now time.Duration) (demand Demand) {
+	elapsed := UpdateInterval
+	if a.updatedAt != 0 {
+		elapsed = max(now-a.updatedAt, UpdateInterval)
+	}
+	if a.updatedAt = now; a.routes == nil {
+		return demand
+	}
+	for _, f := range a.flows {
+		hadRate, counter := f.hasRate(), f.counter.Load()
+		if f.measureRate(now); f.hasRate() {
+			demand.addDemand(Demand{RateBps: f.rateBps, PacketsPerSecond: f.rateBps * f.packetsPerBit, FlowCount: 1})
+		}
+		switch {
+		case hadRate && f.hasRate():
+		case f.surplus.IsSpilled() || a.routes.findIndex(f.route.Load()) < 0:
+			a.spilledShortFlows.addFlow(f, counter-f.updatedCounter)
+		default:
+			f.tenantShare.Load().shortFlows.addFlow(f, counter-f.updatedCounter)
+		}
+		f.updatedCounter = counter
+	}
+	a.spilledShortFlows.update(elapsed)
+	demand.addDemand(a.spilledShortFlows.Demand)
+	for _, state := range a.routes.states {
+		for _, share := range state.tenantShares {
+			share.shortFlows.update(elapsed)
+			demand.addDemand(share.shortFlows.Demand)
+		}
+	}
+	if demand.RateBps > 0 {
+		demand.FlowCount = max(demand.FlowCount, 1)
+	}
+	return demand
 }
 
 func (a *Aggregate) removeFlows(isExpired func(*flow) bool) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -22,35 +23,76 @@ const (
 
 // divideRoutes sets the share of every flow. A full route is divided max-min fairly among tenants,
 // and each tenant's part among its flows, so opening more flows gains a tenant only their minimum.
-func (a *Aggregate) divideRoutes() {
+func (a *Aggregate) divideRoutes(now time.Duration) {
 	var contended map[*routeState]map[wire.TenantID][]*flow
-	for _, f := range a.listRoutedFlows() {
-		state := f.route.Load()
-		switch {
-		case f.rateBps == 0 || !f.isMeasured:
-		case state.loadBps*shareMargin <= a.routes.getEnforcedRate(state):
-			f.setShare(math.Inf(1))
-		default:
+	for _, state := range a.routes.states {
+		if state.loadBps*shareMargin > a.routes.getEnforcedRate(state) {
 			if contended == nil {
 				contended = map[*routeState]map[wire.TenantID][]*flow{}
 			}
-			if contended[state] == nil {
-				contended[state] = map[wire.TenantID][]*flow{}
-			}
-			contended[state][f.tenant] = append(contended[state][f.tenant], f)
+			contended[state] = map[wire.TenantID][]*flow{}
+		}
+	}
+	for _, f := range a.flows {
+		f.tenantShare.Load().isUsed = true
+		switch tenants := contended[f.route.Load()]; {
+		case !f.hasRate() || f.surplus.IsSpilled():
+		case tenants == nil:
+			f.setShare(math.Inf(1))
+		default:
+			tenants[f.tenant] = append(tenants[f.tenant], f)
 		}
 	}
 	for _, state := range a.routes.states {
-		rateBps := a.routes.getEnforcedRate(state)
+		rateBps, divisor := a.routes.getEnforcedRate(state), 1.0
 		state.siblingFraction = min(state.siblingBps/rateBps, 1-startFraction)
-		if tenants := contended[state]; tenants != nil {
-			own := slices.Concat(slices.Collect(maps.Values(tenants))...)
-			others := state.addSiblingFlows(tenants)
-			divideRoute(rateBps, tenants)
-			state.siblingFraction = sumShares(others) / (sumShares(own) + sumShares(others))
+		maps.DeleteFunc(state.tenantShares, func(_ wire.TenantID, share *tenantShare) bool { return !share.isUsed })
+		for _, share := range state.tenantShares {
+			share.isUsed, share.isFlooding = false, false
+			share.isConforming.Store(true)
+			share.bucket.SetRate(max(rateBps/float64(len(state.tenantShares)), minBurstRateBps))
+		}
+		if tenants := contended[state]; tenants != nil && state.divideAmongTenants(rateBps, tenants) {
+			divisor = 1 / max(1-state.siblingFraction, minRateBps/max(rateBps, minRateBps))
+		}
+		if previous := math.Float32frombits(state.backlogDivisor.Swap(math.Float32bits(float32(divisor)))); previous > 1 {
+			state.bucket.LimitBacklog(now, time.Duration(divisor*float64(maxBacklog)))
 		}
 		a.routes.updateBucket(state)
 	}
+	for _, f := range a.flows {
+		if !f.hasRate() {
+			f.hasShare.Store(false)
+			f.isFlooding.Store(f.tenantShare.Load().isFlooding)
+		}
+	}
+}
+
+// divideAmongTenants takes the member's own flows that have a rate. It reports whether only the tenants of other members
+// exceed their shares.
+func (s *routeState) divideAmongTenants(rateBps float64, tenants map[wire.TenantID][]*flow) (areOwnTenantsSatisfied bool) {
+	shortFlows := map[wire.TenantID]*flow{}
+	for tenant, share := range s.tenantShares {
+		if flowCount := share.shortFlows.getPlaceholderCount(); flowCount > 0 {
+			placeholders := newPlaceholders(share.shortFlows.RateBps, flowCount)
+			tenants[tenant], shortFlows[tenant] = append(tenants[tenant], placeholders...), placeholders[0]
+		}
+	}
+	own := slices.Concat(slices.Collect(maps.Values(tenants))...)
+	if len(own) == 0 {
+		return false
+	}
+	others := s.addSiblingFlows(tenants)
+	divideRoute(rateBps, maps.Clone(tenants))
+	s.siblingFraction = sumShares(others) / (sumShares(own) + sumShares(others))
+	for tenant, share := range s.tenantShares {
+		tenantCount := len(tenants)
+		if tenants[tenant] == nil {
+			tenantCount++
+		}
+		share.setRate(rateBps/float64(tenantCount), tenants[tenant], shortFlows[tenant])
+	}
+	return !slices.ContainsFunc(own, func(f *flow) bool { return !math.IsInf(f.levelBps, 1) })
 }
 
 func divideRoute(capacityBps float64, tenants map[wire.TenantID][]*flow) {
@@ -103,8 +145,9 @@ func divideTenantShare(shareBps float64, flows []*flow) {
 }
 
 func (f *flow) setShare(levelBps float64) {
-	f.shareBps = min(f.rateBps*shareMargin, levelBps)
+	f.shareBps, f.levelBps = min(f.rateBps*shareMargin, levelBps), levelBps
 	f.share.SetRate(f.shareBps)
+	f.hasShare.Store(true)
 	f.isConforming.Store(f.rateBps <= levelBps)
 	f.isFlooding.Store(f.rateBps > floodFactor*levelBps)
 }

@@ -15,10 +15,10 @@ const (
 	// whose labels are equal modulo sharedFlowCount count as one.
 	maxFlowsPerTenant = 2048
 	sharedFlowCount   = 256
-	// A flow counts as demand until it is silent for minSilence and for three packet intervals.
-	// It keeps its route for flowTimeout.
-	minSilence  = 400 * time.Millisecond
-	flowTimeout = 5 * time.Second
+	// A flow counts as demand until it is silent for silenceAgeFraction of its age, up to maxSilence, and
+	// for 1.5 times its longest recent gap. It keeps its route for flowTimeout.
+	maxSilence, silenceAgeFraction = 400 * time.Millisecond, 0.125
+	flowTimeout                    = 5 * time.Second
 	// minRateInterval keeps a flow's first burst from passing for its rate.
 	minRateInterval = 60 * time.Millisecond
 	// packetUnit exceeds the bytes of a flow between two measurements.
@@ -43,22 +43,38 @@ type flow struct {
 	// counter holds the bytes, and packetUnit for each packet, so that one addition counts both.
 	counter      atomic.Uint64
 	lastPacketAt atomic.Int64
-	// share drains at the rate that the flow is entitled to while its route is full.
-	share Bucket
+	// longestGap is the longest time between two packets since measuredAt.
+	longestGap atomic.Int64
+	// share drains at the rate that the flow is entitled to while its route is full. It applies with hasShare,
+	// which needs a measured rate.
+	share    Bucket
+	hasShare atomic.Bool
 	// isConforming is set while the measured rate is within the share, and isFlooding while it is
 	// over floodFactor times the share.
 	isConforming, isFlooding atomic.Bool
+	// tenantShare belongs to route.
+	tenantShare atomic.Pointer[tenantShare]
 
-	// These are guarded by Aggregate.mutex.
-	rateBps, shareBps float64
-	packetsPerBit     float64
-	isMeasured        bool
-	measuredCounter   uint64
-	// measuredAt is the time of the last packet in measuredCounter, and interval the time since the
-	// one of the previous measurement.
-	measuredAt, interval time.Duration
+	// These are guarded by Aggregate.mutex. levelBps is the fair level among the flows of the tenant.
+	rateBps, shareBps, levelBps float64
+	packetsPerBit               float64
+	// isProvisional marks a rate that includes the pause before the flow resumed.
+	isMeasured, isProvisional bool
+	// These are the values of counter at the last measurement and at the last Update.
+	measuredCounter, updatedCounter uint64
+	// measuredAt is the time of the last packet in measuredCounter, and measuredGap the longestGap until then.
+	measuredAt, measuredGap time.Duration
+	// startedAt is when the flow began, or resumed after a pause.
+	startedAt time.Duration
 	// surplus is nil while the flow fits.
 	surplus *SurplusFlow
+}
+
+func (f *flow) hasRate() bool { return f.isMeasured && f.rateBps > 0 }
+
+// splitCounter takes a difference of two values of flow.counter.
+func splitCounter(counter uint64) (packetCount, bitCount float64) {
+	return float64(counter / packetUnit), 8 * float64(counter%packetUnit)
 }
 
 // takeShare counts a packet against the flow's share, and reports whether it was within it.
@@ -74,26 +90,35 @@ func (f *flow) takeShare(now time.Duration, wireBytes int) bool {
 // periodic flow is exact however slow it is.
 func (f *flow) measureRate(now time.Duration) {
 	counter, lastPacketAt := f.counter.Load(), time.Duration(f.lastPacketAt.Load())
-	elapsed := lastPacketAt - f.measuredAt
-	if elapsed < minRateInterval {
-		if now-lastPacketAt > max(minSilence, 3*(f.interval-UpdateInterval/2)) {
-			f.rateBps, f.isMeasured = 0, true
-		}
-		return
+	if lastPacketAt-f.measuredAt >= minRateInterval {
+		f.addSample(counter, lastPacketAt)
 	}
-	packetCount, bitCount := float64((counter-f.measuredCounter)/packetUnit), 8*float64((counter-f.measuredCounter)%packetUnit)
+	timeout := minRateInterval
+	if f.isMeasured {
+		timeout = max(min(time.Duration(float64(lastPacketAt-f.startedAt)*silenceAgeFraction), maxSilence), f.measuredGap*3/2)
+	}
+	if now-lastPacketAt > timeout {
+		f.rateBps, f.isMeasured, f.measuredCounter, f.measuredAt = 0, true, counter, lastPacketAt
+	}
+}
+
+func (f *flow) addSample(counter uint64, lastPacketAt time.Duration) {
+	packetCount, bitCount := splitCounter(counter - f.measuredCounter)
 	f.packetsPerBit = packetCount / max(bitCount, 1)
-	sampleBps := bitCount / elapsed.Seconds()
+	sampleBps, hasResumed := bitCount/(lastPacketAt-f.measuredAt).Seconds(), f.isMeasured && f.rateBps == 0
 	const stepFraction, smoothing = 0.25, 0.25
 	switch {
-	case !f.isMeasured || f.rateBps == 0:
+	case !f.hasRate() || f.isProvisional:
 		f.rateBps = sampleBps
 	case math.Abs(sampleBps-f.rateBps) > stepFraction*f.rateBps:
 		f.rateBps += 3 * smoothing * (sampleBps - f.rateBps)
 	default:
 		f.rateBps += smoothing * (sampleBps - f.rateBps)
 	}
-	f.isMeasured, f.measuredCounter, f.measuredAt, f.interval = true, counter, lastPacketAt, elapsed
+	f.isMeasured, f.isProvisional, f.measuredCounter, f.measuredAt = true, hasResumed, counter, lastPacketAt
+	if f.measuredGap = time.Duration(f.longestGap.Swap(0)); hasResumed || f.measuredGap > maxSilence {
+		f.startedAt = lastPacketAt
+	}
 }
 
 // FlowReference lets the packets of a known flow pass without a lock or a search. One goroutine keeps it

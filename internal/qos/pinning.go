@@ -15,9 +15,20 @@ const (
 )
 
 func (f *flow) moveTo(target *routeState) {
-	if source := f.route.Swap(target); source != nil {
+	if source := f.route.Load(); source != nil {
 		source.loadBps -= f.rateBps
 	}
+	f.addTo(target)
+}
+
+// addTo is moveTo for a flow that is part of no route's load.
+func (f *flow) addTo(target *routeState) {
+	share := target.getTenantShare(f.tenant)
+	if !f.hasRate() {
+		f.isFlooding.Store(share.isFlooding)
+	}
+	f.tenantShare.Store(share)
+	f.route.Store(target)
 	target.loadBps += f.rateBps
 }
 
@@ -58,6 +69,9 @@ func (a *Aggregate) moveExcess(areSiblingLoadsMeasured bool) {
 	r, flows := a.routes, a.listRoutedFlows()
 	for _, state := range r.states {
 		state.loadBps = state.siblingBps
+		for _, share := range state.tenantShares {
+			state.loadBps += share.shortFlows.RateBps
+		}
 	}
 	for _, f := range flows {
 		f.route.Load().loadBps += f.rateBps
@@ -70,6 +84,12 @@ func (a *Aggregate) moveExcess(areSiblingLoadsMeasured bool) {
 	if len(r.states) == 1 {
 		return
 	}
+	if r.moveFlows(flows, areSiblingLoadsMeasured); a.repackLargeFlows(flows) {
+		r.moveFlows(flows, areSiblingLoadsMeasured)
+	}
+}
+
+func (r *Routes) moveFlows(flows []*flow, areSiblingLoadsMeasured bool) {
 	for _, f := range slices.Backward(flows) {
 		if target := r.findBetterRoute(f); target != nil {
 			if areSiblingLoadsMeasured && r.isBulk {
@@ -88,7 +108,9 @@ func (r *Routes) findBetterRoute(f *flow) *routeState {
 	}
 	target := r.selectRoute(f.rateBps, source)
 	if !r.isBulk {
-		if target.getLoadRatio(f.rateBps) > 1 {
+		// A flood spreads over all routes. Otherwise its few flows on the others would not count as flooding.
+		isSpreading := r.isCapped && f.isFlooding.Load() && target.getLoadRatio(f.rateBps) < source.getLoadRatio(0)*balanceFactor
+		if target.getLoadRatio(f.rateBps) > 1 && !isSpreading {
 			return nil
 		}
 		return target

@@ -259,3 +259,21 @@ func TestNewFlowBeyondACappedRouteIsSurplusAtOnce(t *testing.T) {
 	aggregate.Update(time.Hour + 2*flowTimeout)
 	assert.Zero(t, aggregate.surplusCount)
 }
+
+func TestFloodSpreadsOverAllCappedRoutes(t *testing.T) {
+	f := newFixture()
+	setLimits := func(limitsBps ...uint64) {
+		var planned []route.Route
+		for index, limitBps := range limitsBps {
+			planned = append(planned, route.Route{Segments: wire.NewSegmentList(100, wire.PoPID(index+1)), PlannedBps: limitBps, LimitBps: limitBps})
+		}
+		f.routes = f.aggregate.SetRoutes(planned, false)
+	}
+	setLimits(3e6)
+	f.addSenders(1, 16, 1)
+	f.sendFor(time.Second)
+	setLimits(1.1e6, 1.9e6)
+	f.sendFor(time.Second)
+	ratesMbps := f.sendFor(2 * time.Second)
+	assert.InDeltaSlice(t, []float64{1.1, 1.9}, ratesMbps[:2], 0.1)
+}

@@ -3,6 +3,7 @@ package qos
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/wire"
@@ -36,21 +37,31 @@ func (a *Aggregate) ListLoads() (loads []*controlv1.RouteLoad) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	byKey := map[loadKey]*controlv1.RouteLoad{}
-	for _, f := range a.listRoutedFlows() {
-		key := loadKey{route: f.route.Load()}
-		ratio := key.route.getLoadRatio(0)
-		if f.rateBps == 0 || ratio < minListedRatio {
-			continue
+	addLoad := func(state *routeState, tenant wire.TenantID, rateBps float64, flowCount int) {
+		key, ratio := loadKey{route: state}, state.getLoadRatio(0)
+		if rateBps == 0 || ratio < minListedRatio {
+			return
 		}
 		if ratio >= minDetailedRatio {
-			key.tenant = f.tenant
+			key.tenant = tenant
 		}
 		if byKey[key] == nil {
-			byKey[key] = &controlv1.RouteLoad{Route: key.route.hash, Tenant: uint32(key.tenant)}
+			byKey[key] = &controlv1.RouteLoad{Route: state.hash, Tenant: uint32(key.tenant)}
 			loads = append(loads, byKey[key])
 		}
-		byKey[key].OfferedBps += float32(f.rateBps)
-		byKey[key].FlowCount++
+		byKey[key].OfferedBps += float32(rateBps)
+		byKey[key].FlowCount += uint32(flowCount)
+	}
+	if a.routes == nil {
+		return nil
+	}
+	for _, f := range a.listRoutedFlows() {
+		addLoad(f.route.Load(), f.tenant, f.rateBps, 1)
+	}
+	for _, state := range a.routes.states {
+		for tenant, share := range state.tenantShares {
+			addLoad(state, tenant, share.shortFlows.RateBps, share.shortFlows.getPlaceholderCount())
+		}
 	}
 	return loads
 }
@@ -85,12 +96,15 @@ func (a *Aggregate) predictSiblingLoads() {
 func (s *routeState) addSiblingFlows(tenants map[wire.TenantID][]*flow) (added []*flow) {
 	for _, load := range s.siblingLoads {
 		tenant, flowCount := wire.TenantID(load.GetTenant()), min(max(load.GetFlowCount(), 1), maxFlowsPerTenant+sharedFlowCount)
-		placeholder := &flow{rateBps: float64(load.GetOfferedBps()) / float64(flowCount)}
-		for range flowCount {
-			tenants[tenant], added = append(tenants[tenant], placeholder), append(added, placeholder)
-		}
+		placeholders := newPlaceholders(float64(load.GetOfferedBps()), int(flowCount))
+		tenants[tenant], added = append(tenants[tenant], placeholders...), append(added, placeholders...)
 	}
 	return added
+}
+
+// newPlaceholders returns flowCount times one flow, with the sum rateBps.
+func newPlaceholders(rateBps float64, flowCount int) []*flow {
+	return slices.Repeat([]*flow{{rateBps: rateBps / float64(flowCount)}}, flowCount)
 }
 
 func sumShares(flows []*flow) (sumBps float64) {

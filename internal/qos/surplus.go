@@ -96,8 +96,7 @@ func (a *Aggregate) selectSurplusFlows(now time.Duration) {
 				known.excessAt = now
 			}
 			if now-known.excessAt >= returnDelay {
-				f.route.Store(target)
-				target.loadBps += f.rateBps
+				f.addTo(target)
 				a.removeSurplusFlow(f)
 			}
 		case !r.isCapped || f.isShared || state.loadBps-freedBps[state] <= rateNoiseFactor*maxRatio*state.limitBps:

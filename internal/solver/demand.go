@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vasterline.dev/vasterline/internal/route"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // pair is an ingress and an egress PoP, with their best route on an empty network.
@@ -31,9 +32,10 @@ type placement struct {
 	*pair
 	demandBps, placedBps float64
 	// flowBps is the mean rate of a flow, the unit in which the ingress can divide the demand.
-	flowBps     float64
-	flowCount   int
-	allocations []allocation
+	flowBps       float64
+	flowCount     int
+	largeFlowsBps []float64
+	allocations   []allocation
 	// excessBps is what the limit to a fair share has removed from demandBps.
 	excessBps float64
 }
@@ -60,7 +62,10 @@ const maxPlacementSteps = 2 * maxRoutes
 // newPlacement starts with those routes of previous, which may be nil, that are still usable.
 func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *route.Entry) placement {
 	flowCount := max(demand.FlowCount, 1)
-	result := placement{pair: p, demandBps: demand.RateBps, flowBps: demand.RateBps / float64(flowCount), flowCount: flowCount}
+	if len(demand.LargeFlowsBps) > 0 {
+		flowCount = max(flowCount, minUnitCount)
+	}
+	result := placement{pair: p, demandBps: demand.RateBps, flowBps: demand.RateBps / float64(flowCount), flowCount: flowCount, largeFlowsBps: demand.LargeFlowsBps}
 	if previous == nil {
 		return result
 	}
@@ -68,6 +73,9 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 	for _, installed := range previous.Routes {
 		if list := s.decodeList(installed.Segments); s.computeCost(&list) < p.getCostLimit() && !s.needsReplacement(class, p, &list) {
 			rateBps := float64(installed.PlannedBps)
+			if !class.HasTwoCopies { // The class may have had two in the previous epoch.
+				installed.SecondCopy = wire.SegmentList{}
+			}
 			result.allocations = append(result.allocations,
 				allocation{list: list, secondCopy: s.decodeList(installed.SecondCopy), previousBps: rateBps, installedBps: rateBps})
 		}

@@ -11,6 +11,9 @@ import (
 // Handover says that sites are about to move from one PoP to another.
 type Handover struct{ From, To wire.PoPID }
 
+// Reclassification is the Handover of a policy change: flows stay at their PoPs, and may change their class.
+var Reclassification = Handover{}
+
 // Reservation is a least limit for a bulk route, so that flows can move to it at their full rate.
 type Reservation struct {
 	class    wire.ClassID
@@ -40,16 +43,20 @@ func (s *solution) reserveHandovers(handovers []Handover) (reservations []Reserv
 	}
 	for _, class := range s.classes {
 		if class.IsBulk {
-			reservations = append(reservations, s.reserveClass(class, substitutes)...)
+			reservations = append(reservations, s.reserveClass(class, substitutes, slices.Contains(handovers, Reclassification))...)
 		}
 	}
 	return reservations
 }
 
-func (s *solution) reserveClass(class Class, substitutes [][]int) (reservations []Reservation) {
+func (s *solution) reserveClass(class Class, substitutes [][]int, hasReclassification bool) (reservations []Reservation) {
 	placements, addedBps := s.listPlacements(class), map[hopList]float64{}
 	getSpareBps := func(link int) float64 { return max(s.resources[link].getSpareBps(targetUtilization), 0) }
-	claimsBps := s.divideLinks(addedBps, s.listSuccessors(placements, substitutes), getSpareBps)
+	successors := s.listSuccessors(placements, substitutes)
+	if hasReclassification {
+		successors = append(successors, s.listReclassifiedSuccessors(class)...)
+	}
+	claimsBps := s.divideLinks(addedBps, successors, getSpareBps)
 
 	// No PoP reports the traffic between its own sites, so that gets what is left below a link's full capacity.
 	var local []*placement
@@ -85,6 +92,21 @@ func (s *solution) listSuccessors(originals []*placement, substitutes [][]int) (
 						successors = append(successors, successor{list, original})
 					}
 				}
+			}
+		}
+	}
+	return successors
+}
+
+// listReclassifiedSuccessors returns the routes of class on which the flows of the other classes would start.
+func (s *solution) listReclassifiedSuccessors(class Class) (successors []successor) {
+	for _, other := range s.classes {
+		if other.ID == class.ID {
+			continue
+		}
+		for _, original := range s.listPlacements(other) {
+			for _, list := range s.listStartRoutes(original.pair) {
+				successors = append(successors, successor{list, original})
 			}
 		}
 	}

@@ -31,6 +31,15 @@ type Demand struct {
 	// RateBps counts all bytes on the wire, of one copy.
 	RateBps   float64
 	FlowCount int
+	// LargeFlowsBps lists, in descending order, the flows of a latency class for which the mean is too coarse a unit.
+	LargeFlowsBps []float64
+}
+
+// Burst is the rate by which the traffic of a latency class is expected to exceed its Demand without notice.
+type Burst struct {
+	Egress  wire.PoPID
+	Class   wire.ClassID
+	RateBps float64
 }
 
 // Input is everything that determines a plan.
@@ -38,8 +47,9 @@ type Input struct {
 	Topology *Topology
 	// Classes is sorted by ID.
 	Classes []Class
-	// Demands and Previous are keyed by ingress PoP. Unknown PoPs and classes are ignored.
+	// Demands, Bursts and Previous are keyed by ingress PoP. Unknown PoPs and classes are ignored.
 	Demands map[wire.PoPID][]Demand
+	Bursts  map[wire.PoPID][]Burst
 	// Previous holds valid tables. Their traffic stays where it is unless it has a reason to move.
 	Previous map[wire.PoPID]*route.Table
 	// Handovers holds those of each change that has no reservations yet.
@@ -51,6 +61,7 @@ type Input struct {
 type solution struct {
 	*network
 	classes     []Class
+	bursts      map[wire.PoPID][]Burst
 	transitPoPs []wire.PoPID
 	pairs       []pair
 	// These are indexed by getEntryIndex, and nil for a new entry and for an idle one.
@@ -106,7 +117,7 @@ func placeDemands(input Input) *solution {
 }
 
 func newSolution(input Input) *solution {
-	s := &solution{network: newNetwork(input.Topology), classes: input.Classes}
+	s := &solution{network: newNetwork(input.Topology), classes: input.Classes, bursts: input.Bursts}
 	s.pairs = make([]pair, s.popCount*s.popCount)
 	s.previousEntries = make([]*route.Entry, len(s.pairs)*len(s.classes))
 	s.placements = make([]*placement, len(s.previousEntries))
@@ -136,6 +147,7 @@ func (s *solution) placeClasses() (isOverloaded bool) {
 			s.withoutBulk = s.clone()
 			s.reserveLossProbes()
 			s.reserveSlack()
+			s.reserveBursts()
 		}
 		isOverloaded = s.placeClass(class) || isOverloaded
 		if !class.IsBulk && !slices.ContainsFunc(byPriority[index+1:], func(later Class) bool { return !later.IsBulk }) {
@@ -252,6 +264,9 @@ func (s *solution) placeClass(class Class) (isOverloaded bool) {
 		var hasOverflow bool
 		hasOverflow, isOverloaded = search.placeLatencyClass(class, placements)
 		s.hasOverflow = s.hasOverflow || hasOverflow
+		for _, p := range placements {
+			search.fitLargeFlows(class, p)
+		}
 	}
 	for _, p := range placements {
 		if p.excessBps == 0 || class.HasTwoCopies { // The excess may return to its routes.

@@ -2,6 +2,7 @@ package solver_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -238,4 +239,64 @@ func TestCallsThatFitOnNoHealthyPathUseADegradedOne(t *testing.T) {
 	clear(f.Demands)
 	f.addDemand(1, 2, solvertest.Voice, 90, 100e3)
 	assert.Len(t, f.solveEntry(1, 2, solvertest.Voice).Routes, 1)
+}
+
+func TestClassThatChangesToOneCopyLosesItsSecondCopy(t *testing.T) {
+	f := newFixture(solvertest.NewChain(3, 1e8, 1e9))
+	f.addDemand(1, 2, solvertest.Trading, 1, 1e5)
+	require.NotZero(t, f.solveEntry(1, 2, solvertest.Trading).Routes[0].SecondCopy)
+	f.Classes = slices.Clone(f.Classes)
+	for index := range f.Classes {
+		f.Classes[index].HasTwoCopies = false
+	}
+	assert.Zero(t, f.solveEntry(1, 2, solvertest.Trading).Routes[0].SecondCopy)
+}
+
+func TestEachLargeFlowFitsOneRoute(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 3000 {
+		f := newFixture(solvertest.NewChain(2, 20e6, 1e9))
+		demand := solver.Demand{Egress: 2, Class: solvertest.Default, RateBps: 5e6 * random.Float64(), FlowCount: 5 + random.IntN(100)}
+		for range 2 + random.IntN(3) {
+			flowBps := 3e6 + 11e6*random.Float64()
+			demand.LargeFlowsBps, demand.RateBps = append(demand.LargeFlowsBps, flowBps), demand.RateBps+flowBps
+		}
+		slices.Sort(demand.LargeFlowsBps)
+		slices.Reverse(demand.LargeFlowsBps)
+		f.Demands[1] = []solver.Demand{demand}
+		var entry *route.Entry
+		for range 3 { // A new route may let the next solve move small flows to faster ones.
+			entry = f.solveEntry(1, 2, solvertest.Default)
+			require.Greater(t, float64(entry.SumPlannedRates()), demand.RateBps-100)
+			require.Less(t, float64(entry.SumPlannedRates()), demand.RateBps*1.07)
+			remaining := slices.Clone(entry.Routes)
+			for _, flowBps := range demand.LargeFlowsBps {
+				index := slices.IndexFunc(remaining, func(r route.Route) bool { return float64(r.LimitBps) >= flowBps-10 })
+				require.GreaterOrEqual(t, index, 0, "%v on %v", demand, entry.Routes)
+				require.Less(t, float64(entry.Routes[index].PlannedBps), 0.86*20e6, "%v on %v", demand, entry.Routes)
+				remaining[index].LimitBps -= min(uint64(flowBps), remaining[index].LimitBps)
+			}
+		}
+		require.Equal(t, entry.Routes, f.solveEntry(1, 2, solvertest.Default).Routes, "%v", demand)
+	}
+}
+
+func TestBulkLeavesRoomForBursts(t *testing.T) {
+	const spareBps = 4 * (25e6*route.TargetUtilization - 115e3)
+	for _, test := range []struct {
+		burstsBps           []float64
+		expectedReservedBps float64
+	}{{[]float64{5e6, 4e6}, 9e6}, {[]float64{10e6, 10e6, 10e6}, 15e6}, {[]float64{18e6, 10e6}, 18e6}, {[]float64{50e6}, 19.6e6}} {
+		f := newFixture(solvertest.NewChain(5, 1e8, 1e9))
+		for provider := range solvertest.ProviderCount {
+			f.Topology.PoPs[4].Ports[provider].InboundBps = 25e6
+		}
+		f.solveEntry(1, 5, solvertest.Bulk)
+		f.addDemand(1, 5, solvertest.Bulk, 2000, 1e5)
+		f.Bursts = map[wire.PoPID][]solver.Burst{}
+		for index, rateBps := range test.burstsBps {
+			f.Bursts[wire.PoPID(2+index)] = []solver.Burst{{Egress: 5, Class: solvertest.Default, RateBps: rateBps}}
+		}
+		assert.InDelta(t, spareBps-test.expectedReservedBps, f.solveEntry(1, 5, solvertest.Bulk).SumPlannedRates(), 0.2e6, "%v", test)
+	}
 }

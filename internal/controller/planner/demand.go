@@ -70,6 +70,7 @@ func (e demandEstimator) update(report ReceivedReport, classes []solver.Class, t
 		} else if estimate.updateLatency(offeredBps); estimate.RateBps != previousBps || flowCount >= 2*estimate.FlowCount {
 			estimate.FlowCount = flowCount
 		}
+		estimate.updateLargeFlows(demand.LargeFlowsBps)
 		isUrgent = isUrgent || estimate.RateBps > previousBps*(1+stepFraction)+urgentBps
 	}
 	maps.DeleteFunc(e, func(_ demandKey, estimate *demandEstimate) bool {
@@ -84,6 +85,23 @@ func (e *demandEstimate) updateLatency(offeredBps float64) {
 		e.RateBps, e.recentBps = offeredBps, offeredBps
 	} else if math.Abs(e.recentBps-e.RateBps) > e.RateBps*driftFraction+noiseBps/2 {
 		e.RateBps = e.recentBps
+	}
+}
+
+// updateLargeFlows keeps the list unless a flow has changed by more than noise.
+func (e *demandEstimate) updateLargeFlows(reportedBps []float32) {
+	const maxCount, noiseFraction = 64, 0.03
+	var flowsBps []float64
+	for _, flowBps := range reportedBps {
+		if flowBps > 0 && flowBps < maxDemandBps {
+			flowsBps = append(flowsBps, float64(flowBps))
+		}
+	}
+	slices.Sort(flowsBps)
+	slices.Reverse(flowsBps)
+	flowsBps = flowsBps[:min(len(flowsBps), maxCount)]
+	if !slices.EqualFunc(flowsBps, e.LargeFlowsBps, func(newBps, oldBps float64) bool { return math.Abs(newBps-oldBps) < noiseFraction*oldBps }) {
+		e.LargeFlowsBps = flowsBps
 	}
 }
 

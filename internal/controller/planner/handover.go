@@ -34,12 +34,12 @@ type reservationSet struct {
 	frozenDemands map[wire.PoPID][]solver.Demand
 }
 
-// PrepareConfig makes a drain or a site move make-before-break: it returns once the pairs of PoPs that take
+// PrepareConfig makes a drain, a site move or a change of classification make-before-break: it returns once the routes that take
 // over have limits for the bulk traffic. Call it before ApplyConfig, and before any PoP gets update.
 func (p *Planner) PrepareConfig(ctx context.Context, update *vasterlinev1.ConfigUpdate) {
 	published, markPublished := context.WithTimeout(ctx, maxHandoverDelay-reservationLead)
 	defer markPublished()
-	handovers := p.recordHandovers(update)
+	handovers := append(p.recordHandovers(update), p.recordReclassification(update)...)
 	if len(handovers) == 0 {
 		return
 	}

@@ -52,6 +52,7 @@ type leader struct {
 type ingress struct {
 	report  ReceivedReport
 	demands demandEstimator
+	bursts  burstTracker
 }
 
 // Run plans for one leadership term, until ctx ends, and then returns nil. Each term is run at
@@ -146,7 +147,7 @@ func (l *leader) readInput() (urgentAt time.Time) {
 func (l *leader) applyReport(report ReceivedReport) (isUrgent bool) {
 	id := wire.PoPID(report.Pop)
 	if l.ingresses[id] == nil {
-		l.ingresses[id] = &ingress{demands: demandEstimator{}}
+		l.ingresses[id] = &ingress{demands: demandEstimator{}, bursts: burstTracker{}}
 	}
 	l.ingresses[id].report = report
 	hasChanged, err := l.database.Update(report.Report, report.ReceivedAt)
@@ -155,7 +156,10 @@ func (l *leader) applyReport(report ReceivedReport) (isUrgent bool) {
 		l.options.Logger.Warn("ignoring an invalid report", "pop", id, "error", err)
 		return false
 	}
-	return l.ingresses[id].demands.update(report, l.classes, l.tables[id]) || hasChanged
+	state := l.ingresses[id]
+	isUrgent = state.demands.update(report, l.classes, l.tables[id])
+	state.bursts.update(report, state.demands, l.classes)
+	return isUrgent || hasChanged
 }
 
 func (l *leader) isBulk(id wire.ClassID) bool {
@@ -167,13 +171,14 @@ func (l *leader) solve(now time.Time) {
 		Topology: l.database.BuildTopology(now),
 		Classes:  l.classes,
 		Demands:  make(map[wire.PoPID][]solver.Demand, len(l.ingresses)),
+		Bursts:   make(map[wire.PoPID][]solver.Burst, len(l.ingresses)),
 		Previous: l.tables,
 	}
 	l.updatePacketSizes()
 	l.setPacketRateLimits(input.Topology)
 	l.appliedConfig.setDrainOrder(input.Topology)
-	for id := range l.ingresses {
-		input.Demands[id] = l.listDemands(id)
+	for id, state := range l.ingresses {
+		input.Demands[id], input.Bursts[id] = l.listDemands(id), state.bursts.listBursts(now, state.demands)
 	}
 	maps.DeleteFunc(l.tables, func(id wire.PoPID, _ *route.Table) bool {
 		_, exists := input.Topology.FindPoP(id)

@@ -40,6 +40,8 @@ type Planner struct {
 	installed       map[wire.PoPID]*route.Table
 	snapshot        *Snapshot
 	sites           map[uint32]*vasterlinev1.Site
+	policies        map[string]*vasterlinev1.Policy
+	reclassifiedAt  time.Time
 	reservationSets []*reservationSet
 	handoverTimes   map[solver.Handover]time.Time
 	// replacedVersions holds those that were current within the last rolloutTime, oldest first.
@@ -72,6 +74,7 @@ func New(options Options) *Planner {
 		config:        &Config{},
 		handoverTimes: map[solver.Handover]time.Time{},
 		sites:         map[uint32]*vasterlinev1.Site{},
+		policies:      map[string]*vasterlinev1.Policy{},
 		reports:       map[wire.PoPID]ReceivedReport{},
 		memberReports: map[wire.PoPID]MemberReports{},
 		installed:     map[wire.PoPID]*route.Table{},
@@ -89,6 +92,7 @@ func (p *Planner) ApplyConfig(update *vasterlinev1.ConfigUpdate) {
 		p.version = wire.NewConfigVersion(update)
 		p.config = p.config.apply(update)
 		p.recordSites(update)
+		p.recordPolicies(update)
 		for _, object := range update.Deleted { // A new PoP may reuse the ID.
 			delete(p.reports, wire.PoPID(object.GetPop().GetId()))
 			delete(p.memberReports, wire.PoPID(object.GetPop().GetId()))
