@@ -7,3 +7,4 @@
 - **Rejected:** a timer alone, which would lose packets each time that it ends.
 - **Cost:** a notice every 2 s per ingress while a member is down. The ingress avoids the member on all its routes. Two transits that lack different members of a PoP of two still cause loss.
 - **Test:** `TestIngressAvoidsAnEgressMemberThatItsTransitCannotReach`.
+- **Failed attempt:** avoiding every named member kept a restarted one idle for 10 s after its warm-up. Only one that works for the ingress is avoided.

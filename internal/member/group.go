@@ -145,7 +145,10 @@ func (g *Group) RecordNotice(eligible wire.MemberSet) {
 func (g *Group) AvoidMembers(avoided wire.MemberSet, end time.Duration) {
 	g.update(func() {
 		for index := range avoided.All {
-			g.avoidedUntil[index] = end
+			// A member that is down or warming up for this node too must not be avoided after its return.
+			if working := g.GetView().Working; working == 0 || working.Contains(index) && g.statuses[index].Weight > 0 {
+				g.avoidedUntil[index] = end
+			}
 		}
 	})
 }
