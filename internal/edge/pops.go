@@ -182,12 +182,19 @@ func (r *receiver) applyAssignment(assignment *vasterlinev1.Assignment) {
 	r.selectPoP()
 }
 
+// canRetireEarly reports whether a status has arrived shortly before retireAt, and announces no new assignment. A PoP
+// that is assigned again trusts the session once it hears the edge, so the edge must not discard it between a probe and its effect.
+func (p *popLink) canRetireEarly() bool {
+	const window = wire.StandbyProbeInterval + 3*time.Second
+	return p.statusAt > p.retireAt-window && p.download.announcedDigest == p.download.fetchedDigest
+}
+
 // retirePoPs removes the PoPs whose time is over, and returns when the next one's is.
 func (r *receiver) retirePoPs() time.Duration {
 	next, previousCount, isStranded := link.Never, len(r.pops), false
 	keepsFormerPoPs := len(r.formerPoPs) > 0 && !r.hasWorkingAssignedPoP()
 	r.pops = slices.DeleteFunc(r.pops, func(current *popLink) bool {
-		if r.Now() < current.retireAt {
+		if r.Now() < current.retireAt && !current.canRetireEarly() {
 			next = min(next, current.retireAt)
 			return false
 		}

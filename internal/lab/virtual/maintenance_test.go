@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 func TestDrainAndRestartLoseNothing(t *testing.T) {
@@ -110,6 +111,28 @@ func TestEdgeFollowsAMoveThatIsUndoneAtOnce(t *testing.T) {
 			assert.Equal(b.t, "iad", b.sites[site].assignment.Load().GetPops()[0].GetName(), "site %d", site)
 		}
 	})
+}
+
+// The edge may discard its sessions with the former PoPs at any of these times.
+func TestReturnToFormerPoPsAsTheirSessionsEndLosesNothing(t *testing.T) {
+	for absence := 2*wire.MoveOverlap - 8300*time.Millisecond; absence < 2*wire.MoveOverlap+time.Second; absence += time.Second {
+		t.Run(absence.String(), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 3, popCount: 4}, func(b *backbone) {
+				moveSite := func(pops ...string) {
+					b.sites[2].object.Pops = pops
+					b.putObjects(v1.NewObject(b.sites[2].object))
+				}
+				moveSite("sjc", "iad")
+				time.Sleep(stableTime)
+				moveSite("lhr", "sin")
+				time.Sleep(absence - recoveryLimit)
+				flows := []*flow{b.startFlow(voice, 0, 2), b.startFlow(voice, 2, 0), b.startFlow(voice, 1, 2)}
+				time.Sleep(recoveryLimit)
+				b.assertNoLoss(observeFlows(flows, recoveryLimit, func() { moveSite("sjc", "iad") }))
+			})
+		})
+	}
 }
 
 func TestReturnToFormerPoPsLosesNothing(t *testing.T) {
