@@ -133,7 +133,7 @@ func (c *callLink) dropDatagrams(reception *Reception) {
 
 func TestVerdictFollowsTheFirstLoss(t *testing.T) {
 	for _, conditions := range []gilbertLoss{{percent: 3}, {percent: 4, burstLength: 2}, {percent: 4, burstLength: 4}} {
-		const seedCount = 40
+		const seedCount = 100
 		lateCount := 0
 		for seed := range uint64(seedCount) {
 			call := newCallLink(seed)
@@ -155,7 +155,7 @@ func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
 	for _, conditions := range []gilbertLoss{{percent: 0.9}, {percent: 0.5, burstLength: 2}, {percent: 0.9, burstLength: 4}} {
 		call := newCallLink(1)
 		call.conditions = conditions
-		assert.Equal(t, 10*time.Minute, call.runUntil(10*time.Minute, call.isLossy), "%+v", conditions)
+		assert.Equal(t, 20*time.Minute, call.runUntil(20*time.Minute, call.isLossy), "%+v", conditions)
 	}
 }
 

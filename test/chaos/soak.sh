@@ -55,25 +55,23 @@ print_sample() {
 	}' <<<"$metrics"
 }
 
-# Compares each resource's peak in the last third of the run with its peak in the second third. That of
-# goroutines needs two consecutive samples, because a replica that resumes starts all waiting requests at once.
+# Compares each resource's peak in the last third of the run with its peak in the second third. A number of
+# goroutines that two consecutive samples reach has a second check, with less slack.
 check_samples() {
 	awk -v duration_s=$duration_s '
-		NR == 1 { split($0, names); next }
+		NR == 1 { split($0, names); names[8] = "sustained"; next }
 		{
 			third = $1 < duration_s ? int(3 * $1 / duration_s) : 2
 			nodes[$2]
-			for (column = 3; column <= 7; column++) {
-				value = column == 4 && previous_goroutines[$2] + 0 < $4 ? previous_goroutines[$2] + 0 : $column
-				if (value > peak[$2, column, third]) peak[$2, column, third] = value
-			}
+			$8 = previous_goroutines[$2] + 0 < $4 ? previous_goroutines[$2] + 0 : $4
+			for (column = 3; column <= 8; column++) if ($column > peak[$2, column, third]) peak[$2, column, third] = $column
 			previous_goroutines[$2] = $4
 		}
 		END {
-			slack[3] = 8192; slack[4] = 10; slack[5] = 10; slack[6] = 1024
-			for (node in nodes) for (column = 3; column <= 7; column++) {
+			slack[3] = 8192; slack[4] = 50; slack[5] = 10; slack[6] = 1024; slack[8] = 10
+			for (node in nodes) for (column = 3; column <= 8; column++) {
 				earlier = peak[node, column, 1]; later = peak[node, column, 2]
-				is_failed = column < 7 ? later > 1.25 * earlier + slack[column] : node ~ /^pop/ && !later
+				is_failed = column != 7 ? later > 1.25 * earlier + slack[column] : node ~ /^pop/ && !later
 				printf "%-14s %-11s %8d %8d %8d %s\n", node, names[column], peak[node, column, 0], earlier, later, is_failed ? "FAIL" : "ok"
 				failure_count += is_failed
 			}

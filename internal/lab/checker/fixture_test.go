@@ -182,6 +182,14 @@ func (f *fixture) sendPacket(recorder *evidence.TrafficRecorder, flowIndex, sequ
 // checkRun plays the flows, and requires exactly the expected promises to fail.
 func (f *fixture) checkRun(t *testing.T, expectedFailures ...report.Promise) *report.Report {
 	t.Helper()
+	result := f.recordAndCheck()
+	failures := slices.DeleteFunc(slices.Clone(report.Promises), func(promise report.Promise) bool { return result.Promises[promise] != report.Fail })
+	require.ElementsMatch(t, expectedFailures, failures, "%+v", result.Violations)
+	require.Equal(t, len(failures) > 0, result.ExitCode() == report.ExitBroken)
+	return result
+}
+
+func (f *fixture) recordAndCheck() *report.Report {
 	recorder := evidence.NewTrafficRecorder(f.Run.Flows, testOrigin)
 	for flowIndex, flow := range f.Run.Flows {
 		for sequence := range flow.PacketCount {
@@ -189,9 +197,5 @@ func (f *fixture) checkRun(t *testing.T, expectedFailures ...report.Promise) *re
 		}
 	}
 	f.Run.Traffic, f.Run.Wire = append(f.Run.Traffic, recorder.Collect()), f.observer.Collect()
-	result := Check(f.Input)
-	failures := slices.DeleteFunc(slices.Clone(report.Promises), func(promise report.Promise) bool { return result.Promises[promise] != report.Fail })
-	require.ElementsMatch(t, expectedFailures, failures, "%+v", result.Violations)
-	require.Equal(t, len(failures) > 0, result.ExitCode() == report.ExitBroken)
-	return result
+	return Check(f.Input)
 }

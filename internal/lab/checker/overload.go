@@ -107,7 +107,7 @@ func (p *phase) computePoPOverload(flow *flow, receiver int, ingresses, egresses
 	}
 	for direction, pops := range [2][]int{outbound: ingresses, inbound: egresses} {
 		total, site := p.demandsMbps[pops[0]][direction], [2]int{outbound: flow.Source, inbound: receiver}[direction]
-		mustStay := flow.isLowLatency() && !p.pops[pops[0]].isDrained && p.hasHealthyAccess(site, pops[0], selectUp)
+		mustStay := flow.isLowLatency() && !p.pops[pops[0]].isDrained && p.hasHealthyAccess(site, pops[0])
 		for _, pop := range pops[1:] {
 			if secondary := p.demandsMbps[pop][direction]; !mustStay {
 				total.capacity += max(secondary.capacity-secondary.all, 0)

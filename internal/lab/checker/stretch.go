@@ -75,30 +75,8 @@ func (c comparison) computeStretch() float64 {
 	return float64(c.taken.delay) / float64(max(c.best.delay, time.Microsecond))
 }
 
-// worstPaths holds the paths with the highest stretch and loss among those of one copy.
-type worstPaths struct {
-	slowest, lossiest comparison
-	isSet             bool
-}
-
-func (w worstPaths) merge(other worstPaths) worstPaths {
-	if !w.isSet || other.slowest.computeStretch() > w.slowest.computeStretch() {
-		w.slowest = other.slowest
-	}
-	if !w.isSet || other.lossiest.taken.loss > w.lossiest.taken.loss {
-		w.lossiest = other.lossiest
-	}
-	w.isSet = true
-	return w
-}
-
-func (w worstPaths) hasSameEnds(other worstPaths) bool {
-	path, otherPath := w.slowest.taken.path, other.slowest.taken.path
-	return getIngress(path) == getIngress(otherPath) && getEgress(path) == getEgress(otherPath)
-}
-
-// compareCopy returns the worst paths of one copy in the finder's window: for each pair of ingress and egress, and in all.
-func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (byEnds []worstPaths, total worstPaths) {
+// compareCopy returns the slowest and the lossiest path of one copy in the finder's window.
+func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (slowest, lossiest comparison, found bool) {
 	spans = findSpans(spans, finder.window)
 	for index, span := range spans {
 		if !finder.phase.pops[getIngress(span.Path)].hasMajority || index > 0 && c.isRepairedInFlight(spans[index-1].Path, span) {
@@ -109,39 +87,15 @@ func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.
 			continue
 		}
 		current := comparison{finder.phase.measurePath(span.Path), best}
-		added := worstPaths{current, current, true}
-		if position := slices.IndexFunc(byEnds, added.hasSameEnds); position >= 0 {
-			byEnds[position] = byEnds[position].merge(added)
-		} else {
-			byEnds = append(byEnds, added)
+		if !found || current.computeStretch() > slowest.computeStretch() {
+			slowest = current
 		}
-		total = total.merge(added)
-	}
-	return byEnds, total
-}
-
-// compareFasterCopy takes a second copy that is faster in all only for the pairs of PoPs where it is faster too,
-// because a site may change its PoP within a window.
-func (c *checker) compareFasterCopy(finder *routeFinder, flow *flow) (result worstPaths) {
-	firstByEnds, firstTotal := c.compareCopy(finder, flow, flow.spans[0])
-	secondByEnds, secondTotal := c.compareCopy(finder, flow, flow.spans[1])
-	if len(firstByEnds) == 0 {
-		return secondTotal
-	}
-	if !secondTotal.isSet || secondTotal.slowest.taken.delay >= firstTotal.slowest.taken.delay {
-		return firstTotal
-	}
-	for _, faster := range firstByEnds {
-		second := secondTotal
-		if position := slices.IndexFunc(secondByEnds, faster.hasSameEnds); position >= 0 {
-			second = secondByEnds[position]
+		if !found || current.taken.loss > lossiest.taken.loss {
+			lossiest = current
 		}
-		if second.slowest.taken.delay < faster.slowest.taken.delay {
-			faster = second
-		}
-		result = result.merge(faster)
+		found = true
 	}
-	return result
+	return slowest, lossiest, found
 }
 
 // isRepairedInFlight reports whether span differs from the previous path only in the providers of
@@ -157,11 +111,13 @@ func (c *checker) isRepairedInFlight(previous wire.SegmentList, span evidence.Pa
 }
 
 func (c *checker) checkFlowStretch(totals *stretchTotals, finder *routeFinder, flow *flow) {
-	worst := c.compareFasterCopy(finder, flow)
-	if !worst.isSet {
+	slowest, lossiest, found := c.compareCopy(finder, flow, flow.spans[0])
+	if other, otherLossiest, isOtherFound := c.compareCopy(finder, flow, flow.spans[1]); isOtherFound && (!found || other.taken.delay < slowest.taken.delay) {
+		slowest, lossiest, found = other, otherLossiest, true
+	}
+	if !found {
 		return
 	}
-	slowest, lossiest := worst.slowest, worst.lossiest
 	stretch := slowest.computeStretch()
 	totals.samples = append(totals.samples, stretch)
 	if stretch > maxStretch && totals.stretched.addFlow(flow) {
@@ -209,20 +165,15 @@ func (c *checker) checkPrimaryPoPs(totals *stretchTotals, finder *routeFinder, f
 
 // isPrimaryUsable reports whether a site must use its primary PoP for traffic with remotePoP.
 func (c *checker) isPrimaryUsable(finder *routeFinder, site, primary, remotePoP int) bool {
-	current := finder.phase
-	// A PoP that restarts with a lost disk can fail again before it counts as up.
-	isRunning := func(p *phase) bool {
-		return p.hasHealthyAccess(site, primary, selectRunning) && p.underlayLoss.hasBackbone(primary)
-	}
-	return !current.pops[primary].isDrained && current.hasHealthyAccess(site, primary, selectUp) && current.leastLoss.hasBackbone(primary) &&
-		!c.hasFailedTwice(current.Start, isRunning) &&
+	isWorking := func(phase *phase) bool { return phase.hasHealthyAccess(site, primary) && phase.hasBackbone(primary) }
+	return !finder.phase.pops[primary].isDrained && isWorking(finder.phase) && !c.hasFailedTwice(finder.phase.Start, isWorking) &&
 		len(finder.findRoutes(primary)[remotePoP]) > 0 && len(finder.findRoutes(remotePoP)[primary]) > 0
 }
 
-// hasBackbone reports whether a PoP exchanges traffic with another one without loss.
-func (m lossMatrix) hasBackbone(pop int) bool {
-	for peer := range m {
-		if peer != pop && max(m[pop][peer], m[peer][pop]) < maxHealthyLoss {
+// hasBackbone reports whether a PoP is up and exchanges traffic with another one without loss.
+func (p *phase) hasBackbone(pop int) bool {
+	for peer := range p.pops {
+		if peer != pop && max(p.leastLoss[pop][peer], p.leastLoss[peer][pop]) < maxHealthyLoss {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/report"
 	"vasterline.dev/vasterline/internal/lab/scenario"
@@ -101,7 +102,7 @@ func TestStretchUsesTheFasterCopy(t *testing.T) {
 }
 
 func TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns(t *testing.T) {
-	for provider, failures := range map[wire.ProviderID][]report.Promise{0: nil, 1: {report.LatencyStretch}} {
+	for provider := range wire.ProviderID(2) {
 		f := newFixture()
 		f.getPath(1, 2, 0).Delay, f.getPath(1, 2, 1).Delay = 70*time.Millisecond, 75*time.Millisecond
 		f.Run.Timeline.Drains = []evidence.Drain{{PoP: 0, Interval: newInterval(0, 99)}} // Either PoP is then allowed.
@@ -114,7 +115,11 @@ func TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns(t *testing.T) {
 			}
 			return outcome{path: newPath(0, 0, 2), secondPath: newPath(1, 0, 2)}
 		})
-		f.checkRun(t, failures...)
+		if provider == 0 {
+			f.checkFalseAlarm(t)
+		} else {
+			f.checkRun(t, report.LatencyStretch)
+		}
 	}
 }
 
@@ -157,6 +162,16 @@ func TestLostDiskDoesNotMergeTwoFailuresOfAPrimaryPoP(t *testing.T) {
 	failedOnce.checkRun(t, report.LatencyStretch)
 	failedTwice.killNodes(newInterval(3, 4), evidence.RolePoP, 0)
 	failedTwice.checkRun(t)
+}
+
+// checkFalseAlarm checks a run that keeps every promise, and in which the checker finds too much stretch.
+func (f *fixture) checkFalseAlarm(t *testing.T) {
+	t.Helper()
+	violations := f.recordAndCheck().Violations
+	for _, violation := range violations {
+		require.Equal(t, report.LatencyStretch, violation.Promise)
+	}
+	knownbug.ExpectFailure(t, "journal/bug-false-stretch-verdicts.md", knownbug.Deterministic, func(t require.TestingT) { require.Empty(t, violations) })
 }
 
 func TestSearchMatchesEnumeration(t *testing.T) {

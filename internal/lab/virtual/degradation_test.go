@@ -88,6 +88,7 @@ func TestFlowsAvoidADegradationUntilItEnds(t *testing.T) {
 		"path_30":            700 * time.Millisecond,
 		"path_delay_80":      500 * time.Millisecond,
 		"providers_4":        3 * time.Second,
+		"provider_2":         stableTime,
 		"provider_4_burst_4": stableTime,
 		"provider_4_sparse":  stableTime,
 		"halves_4":           stableTime,

@@ -10,10 +10,10 @@ import (
 // An outage leaves a counter gap on every path, which is no reason to avoid any of them.
 func TestOutageLeavesNoPathLossy(t *testing.T) {
 	t.Parallel()
-	for _, duration := range []time.Duration{600 * time.Millisecond, 3 * time.Second} {
+	for _, duration := range []time.Duration{50 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
 			t.Parallel()
-			runBackbone(t, backboneOptions{seed: 1, popCount: 6}, func(b *backbone) {
+			runBackbone(t, backboneOptions{seed: 1, popCount: 8}, func(b *backbone) {
 				b.startRandomCalls(voice, 8)
 				b.startMesh(trafficKind{0, 500 * time.Millisecond, 64})
 				undo := b.network.applyFault("{action: set_paths, providers: [a], down: true}")

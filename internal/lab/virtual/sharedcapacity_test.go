@@ -12,7 +12,7 @@ import (
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
-var memberCutCount = flag.Int64("member-cut-count", 0, "number of consecutive seeds of TestRandomCapacityCutsWithMembers; 0 selects its regression seeds")
+var memberCutCount = flag.Int64("member-cut-count", 24, "number of seeds of TestRandomCapacityCutsWithMembers; 12 cover each bottleneck under each condition")
 
 const onlyProviderA = "{action: set_paths, providers: [b, c, d], down: true}"
 
@@ -27,14 +27,8 @@ func (b *backbone) startFlowsOfAllSites(kind trafficKind, count, sourcePoP, dest
 
 func TestRandomCapacityCutsWithMembers(t *testing.T) {
 	t.Parallel()
-	var seeds []int64
 	for offset := range *memberCutCount {
-		seeds = append(seeds, *firstCutSeed+offset)
-	}
-	if seeds == nil { // An overflow of each bottleneck. Some other seeds miss the floor of 65% (docs/performance.md).
-		seeds = []int64{9, 13, 14, 22}
-	}
-	for _, seed := range seeds {
+		seed := *firstCutSeed + offset
 		cut, random := newCapacityCut(seed, 2), rand.New(rand.NewPCG(uint64(seed), 5))
 		cut.options.siteCount = 8 * cut.options.popCount
 		cut.options.memberCounts = map[string]int{"iad": 2 + random.IntN(3), "lhr": 1 + random.IntN(2)}

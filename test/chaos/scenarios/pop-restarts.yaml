@@ -11,7 +11,7 @@ traffic:
   - {name: broadcasts, class: voice, flows: 8}
   - {name: orders, class: trading, flows: 4, bidirectional: true}
   - {name: reachability, pairs: all_pops, packets_per_second: 2, packet_bytes: 64}
-  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400, stop: 110s}
+  - {name: sparse, flows: 150, packets_per_second: 0.5, packet_bytes: 1400}
   - {name: telemetry, flows: 150, packets_per_second: 1.25, packet_bytes: 1400}
   - {name: backups, class: bulk, flows: 6, packets_per_second: 100, packet_bytes: 1500}
 events:
@@ -28,7 +28,7 @@ events:
   - {at: 95s, for: 0.5s, action: kill, pop: fra}
   - {at: 97s, for: 0.5s, action: kill, pop: fra}
   - {at: 99s, for: 0.5s, action: kill, pop: fra}
-  # The same loop without an earlier restart. Its first two kills could take consecutive packets of a sparse flow.
+  # The same loop without an earlier restart. Its first two kills can take consecutive packets of a sparse flow (journal/bug-long-gaps.md).
   - {at: 112s, for: 0.5s, action: kill, pop: ord}
   - {at: 114s, for: 0.5s, action: kill, pop: ord}
   - {at: 116s, for: 0.5s, action: kill, pop: ord}

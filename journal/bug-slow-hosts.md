@@ -1,0 +1,18 @@
+# Slow hosts lose packets and move calls
+
+**Open.** Found by the lab's checker and the black-box check. The manual had listed some of these cases as conditions of promises.
+
+| Case | Cause | In the test | Test |
+| --- | --- | --- | --- |
+| PoPs without spare CPU time lose packets for over 3 s after a starvation | Not traced | 1.5% of voice, and none before it | `TestFullBackboneRecoversFromCPUStarvation` |
+| Overloaded hosts with 18% steal time lose calls | Nothing infers a host's packet rate limit | About 500 packets in 10 s | `TestOverloadedHostsWithStealTimeSpareCalls` |
+| A late host costs a site with calls its other packets | [Its delay looks like a full line](last-mile.md#a-line-without-a-declared-rate) | Over 0.1% is shed | `TestLateHostShedsNoTraffic` |
+| Hosts that stall for up to 300 ms drop bulk, also in a drain | Probably the pacer's buffer of at most 80 ms | 469 packets in 10 s | `TestDrainOnStallingHostsLosesNoBulk` |
+| A stall of 900 ms moves calls | A silent peer counts as down after 750 ms | 13 of 30 flows | `TestStallOf900MillisecondsMovesNoCall` |
+| An election moves calls of a host with a standing queue | The new leader lacks the minimum delays from before the queue | 3 to 7 reroutes, and none without the election | `TestElectionMovesNoCallBehindAStandingQueue` |
+| A reply takes over 10 ms on a busy host | Scheduling | [6 of 144 runs](bug-wireguard-first-replies.md) | `TestWireGuardSiteBehindMembers` |
+
+**Attempts.** [Late hosts](late-hosts.md), [the last mile](last-mile.md) and [the collapse](congestion-collapse.md) have the earlier ones. No further fix was tried.
+
+**Not shown by a test.** Virtual time repeated neither the herd nor the gaps of 4 to 10 s after a provider's failure with little spare CPU time.
+With 1 to 10% spare, 4 to 12 PoPs lost no call's packet 3 s after a starvation, and the longest gap of an outage was 0.52 s.
