@@ -9,3 +9,5 @@
 **Cost.** A round trip to the nearest PoP for each write, and one pause of 1.3 s when all PoPs become unreachable.
 
 **Tests.** `TestJoinThatReplacesAKeyWaitsForAReceipt`, `TestEveryReplicaHasAReceiptAfterOneRoundTrip` and `TestOnlyTheFirstWriteWaitsForPoPsThatAreCutOff`.
+
+**Open.** If all PoPs are cut off at the acknowledgement and the leader fails as they return, they wait for the next leader. `TestPoPThatReturnsDuringAnElectionGetsTheLastRevision` shows it.

@@ -6,3 +6,4 @@
 - **Fix:** an uplink has four. If all are in use, one that the active link does not use is replaced.
 - **Cost:** with over four links, working standby links may change their port too.
 - **Tests:** `TestEachOfThreeLinksChangesItsPort`.
+- **Open:** that cost breaks the promise that working links keep their port. A socket for each link would keep it, and was not built. `TestWorkingLinksKeepTheirPortWhileSixLinksFailInTurn` shows it.

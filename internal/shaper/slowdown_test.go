@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -74,4 +76,10 @@ func TestDelayFromOtherCausesShedsLittleTraffic(t *testing.T) {
 			assert.Less(t, shedShare, maxShedShare)
 		}
 	}
+}
+
+// The host is slow for 29% of the time, and just keeps up on average.
+func TestLateHostShedsNoTraffic(t *testing.T) {
+	shedShare := slowdowns{0.3, 1.4, 500 * time.Millisecond}.measureShedShare(20e6)
+	knownbug.ExpectFailure(t, "journal/bug-slow-hosts.md", knownbug.Deterministic, func(t require.TestingT) { assert.Less(t, shedShare, 0.001) })
 }

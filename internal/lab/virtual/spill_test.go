@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 var (
@@ -49,25 +51,41 @@ func TestFallbackCopiesOfASurplusFlowSpill(t *testing.T) {
 	})
 }
 
-func (b *backbone) checkSpill(isOutbound bool) {
+func TestDefaultTrafficToSeveralMembersSpillsInTime(t *testing.T) {
+	t.Parallel()
+	const portMbps = 8
+	options := backboneOptions{seed: 1, popCount: 5, siteCount: 25, pathMbps: 10 * portMbps, portMbps: 10 * portMbps, memberCounts: map[string]int{"lhr": 4}}
+	runBackbone(t, options, func(b *backbone) {
+		lostShare, _ := b.measureSpillLoss(false, portMbps)
+		knownbug.ExpectFailure(b.t, "journal/bug-late-spill.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Less(t, lostShare, 0.01) })
+	})
+}
+
+// measureSpillLoss cuts the ports of lhr to portMbps, and returns the share of packets that are lost while stable.
+func (b *backbone) measureSpillLoss(isOutbound bool, portMbps int) (lostShare float64, undo func()) {
 	b.startFlow(voice, lhr, iad)
 	b.startFlow(voice, iad, lhr)
 	for _, peer := range []int{iad, sin, sjc} {
-		if flowCount := 4 * *spillPortMbps; isOutbound {
+		if flowCount := 4 * portMbps; isOutbound {
 			b.startFlows(halfMbps, flowCount, lhr, peer)
 		} else {
 			b.startFlows(halfMbps, flowCount, peer, lhr)
 		}
 	}
 	time.Sleep(2 * time.Second)
-	undo := b.network.applyFault(fmt.Sprintf("{action: set_port, pop: lhr, capacity_mbps: %d}", *spillPortMbps))
+	undo = b.network.applyFault(fmt.Sprintf("{action: set_port, pop: lhr, capacity_mbps: %d}", portMbps))
 	time.Sleep(stableTime + maxFlightTime)
 	lostCount, sentCount := 0, len(b.flows)*int(2*stableTime/voice.interval)
 	for _, result := range observeFlows(b.flows, 2*stableTime-maxFlightTime, func() {}) {
 		lostCount += len(result.lostAt)
 	}
 	b.t.Logf("lost %d packets of %d while stable", lostCount, sentCount)
-	assert.Less(b.t, lostCount, sentCount/100)
+	return float64(lostCount) / float64(sentCount), undo
+}
+
+func (b *backbone) checkSpill(isOutbound bool) {
+	lostShare, undo := b.measureSpillLoss(isOutbound, *spillPortMbps)
+	assert.Less(b.t, lostShare, 0.01)
 
 	undo()
 	time.Sleep(2 * stableTime)
