@@ -85,7 +85,7 @@ func TestTwoEdgesWithKeepalived(t *testing.T) {
 	})
 	assert.Contains(t, c.requireCLI("status"), "Edges:     3 with version")
 
-	assert.Less(t, stream.measureOutage(func() { require.NoError(t, c.processes["edge-1"].Process.Kill()) }), recoveryBound)
+	assert.LessOrEqual(t, stream.measureOutage(func() { require.NoError(t, c.processes["edge-1"].Process.Kill()) }), 500*time.Millisecond)
 	c.startNode(edges[1], "edge", "edge-1")
 	waitForStandby(1)
 	assert.LessOrEqual(t, stream.measureOutage(func() {
