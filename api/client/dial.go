@@ -10,23 +10,18 @@ import (
 // dialRaceDelay is how long a connection attempt has to itself. It exceeds the longest supported round trip.
 const dialRaceDelay = 500 * time.Millisecond
 
-// dialEndpoint connects to address. If that takes long and another endpoint accepts a connection first, it fails, and
+// dialEndpoint connects to address. If that takes long and another endpoint accepts a connection, it fails, and
 // the next attempt uses that endpoint. Otherwise each address of a dead replica would cost a connectTimeout.
 func (p *endpointPool) dialEndpoint(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	failoverCount := p.failoverCount.Load()
 	race := time.AfterFunc(dialRaceDelay, func() {
-		for offset := uint64(1); offset < uint64(len(p.addresses)) && !p.disableRetries; offset++ {
-			go func() {
-				other := p.addresses[(failoverCount+offset)%uint64(len(p.addresses))]
-				if conn, err := p.dial(ctx, network, other); err == nil {
-					conn.Close()
-					if ctx.Err() == nil && p.failoverCount.CompareAndSwap(failoverCount, failoverCount+offset) {
-						cancel(fmt.Errorf("%s answered first", other))
-					}
-				}
-			}()
+		if p.disableRetries {
+			return
+		}
+		if next, found := p.findAcceptingEndpoint(ctx, network, failoverCount); found && ctx.Err() == nil && p.failoverCount.CompareAndSwap(failoverCount, next) {
+			cancel(fmt.Errorf("no answer within %v", dialRaceDelay))
 		}
 	})
 	defer race.Stop()
@@ -35,4 +30,28 @@ func (p *endpointPool) dialEndpoint(ctx context.Context, network, address string
 		return nil, context.Cause(ctx)
 	}
 	return conn, err
+}
+
+// findAcceptingEndpoint returns the first failover count after current whose address connects within dialRaceDelay.
+// The fastest one may refuse every request, and would then hide those before it.
+func (p *endpointPool) findAcceptingEndpoint(ctx context.Context, network string, current uint64) (next uint64, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, dialRaceDelay)
+	defer cancel()
+	results := make([]chan error, len(p.addresses)-1)
+	for index := range results {
+		results[index] = make(chan error, 1)
+		go func() {
+			conn, err := p.dial(ctx, network, p.addresses[(current+1+uint64(index))%uint64(len(p.addresses))])
+			if err == nil {
+				conn.Close()
+			}
+			results[index] <- err
+		}()
+	}
+	for index, result := range results {
+		if <-result == nil {
+			return current + 1 + uint64(index), true
+		}
+	}
+	return 0, false
 }

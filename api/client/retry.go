@@ -42,11 +42,16 @@ type endpointPool struct {
 	replicaEndpoints atomic.Value
 }
 
+// traceConnection returns a flag that is set once a request with the returned context has a connection.
+func traceConnection(ctx context.Context) (context.Context, *atomic.Bool) {
+	isConnected := &atomic.Bool{}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}), isConnected
+}
+
 // Do sends request to the current replica.
 func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
-	var connected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
-	request = request.Clone(httptrace.WithClientTrace(request.Context(), trace))
+	ctx, connected := traceConnection(request.Context())
+	request = request.Clone(ctx)
 	request.URL.Host = p.addresses[p.failoverCount.Load()%uint64(len(p.addresses))]
 	request.Header.Set("Authorization", "Bearer "+p.token)
 	response, err := p.transport.RoundTrip(request)
@@ -93,7 +98,11 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 			}
 			attemptContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
+			attemptContext, isConnected := traceConnection(attemptContext)
 			response, err = next(attemptContext, request)
+			if err != nil && !isConnected.Load() && attemptContext.Err() != nil && !connect.IsWireError(err) && !errors.Is(err, errNotSent) {
+				err = connect.NewError(connect.CodeOf(err), fmt.Errorf("%w: %w", errNotSent, attemptContext.Err())) // Connect has replaced the error of Do.
+			}
 			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 				timeout = min(2*timeout, time.Hour)
 			}
@@ -125,7 +134,7 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 			return err
 		}
 		p.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
-		if Classify(result) != Unknown {
+		if Classify(result) != Unknown && (!connect.IsWireError(result) || !errors.Is(err, errNotSent)) { // A replica's refusal names the cause.
 			result = err
 		}
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {

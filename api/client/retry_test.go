@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,14 +54,7 @@ func TestAddressesOfADeadReplicaCostOneDelay(t *testing.T) {
 	client, err := New(options)
 	require.NoError(t, err)
 	defer client.Close()
-	dial := client.pool.dial
-	client.pool.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if strings.HasPrefix(address, "dead:") {
-			_ = ctxtime.Sleep(ctx, connectTimeout)
-			return nil, context.DeadlineExceeded
-		}
-		return dial(ctx, network, address)
-	}
+	dropDialsToDeadHosts(client, "")
 	start := time.Now()
 	_, err = client.Apply(t.Context())
 	require.NoError(t, err)
@@ -79,4 +73,52 @@ func TestSlowRefusalsEndAsARefusal(t *testing.T) {
 		require.ErrorContains(t, err, "too few voters")
 		assert.Equal(t, Refused, Classify(err))
 	})
+}
+
+// dropDialsToDeadHosts makes the addresses that start with "dead:" silent, and delays the dials to slowAddress.
+func dropDialsToDeadHosts(client *Client, slowAddress string) {
+	dial := client.pool.dial
+	client.pool.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "dead:") {
+			_ = ctxtime.Sleep(ctx, connectTimeout)
+			return nil, context.DeadlineExceeded
+		}
+		if address == slowAddress {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return dial(ctx, network, address)
+	}
+}
+
+func TestNearerRefusingReplicaHidesNoWorkingOne(t *testing.T) {
+	working, options := startServer(t, pki.RoleController, &scriptedService{})
+	refusing, other := startServer(t, pki.RoleController, &scriptedService{codes: slices.Repeat([]connect.Code{connect.CodeUnavailable}, 1000)})
+	options.Endpoints, options.CACertificate = []string{"dead:1", working.URL, refusing.URL}, append(options.CACertificate, other.CACertificate...)
+	client, err := New(options)
+	require.NoError(t, err)
+	defer client.Close()
+	dropDialsToDeadHosts(client, working.Listener.Addr().String())
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+}
+
+func TestDeadlineDuringADialKeepsTheRefusal(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{codes: slices.Repeat([]connect.Code{connect.CodeUnavailable}, 1000)})
+	options.Endpoints = append(options.Endpoints, "dead:1")
+	client, err := New(options)
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	dial := client.pool.dial
+	client.pool.dial = func(dialContext context.Context, network, address string) (net.Conn, error) {
+		if address == "dead:1" {
+			cancel()
+			<-t.Context().Done()
+			return nil, context.Canceled
+		}
+		return dial(dialContext, network, address)
+	}
+	_, err = client.Apply(ctx)
+	require.ErrorContains(t, err, "scripted")
+	assert.Equal(t, Refused, Classify(err))
 }

@@ -42,10 +42,10 @@ func TestLaterFragmentTakesNoClassOfAnUnrelatedRule(t *testing.T) {
 	var cache ippacket.FragmentCache
 	first := buildFlow(0, 1, 2049)
 	first.Fragment, first.DatagramID = ippacket.FirstFragment, 7
-	cache.ResolveFragment(1, &first)
-	for datagramID, expectedClass := range map[uint32]string{7: "bulk", 7 + uint32(len(cache)): defaultClassName} {
+	cache.ResolveFragment(0, 1, &first)
+	for datagramID, expectedClass := range map[uint32]string{7: "bulk", 7 + 1024: defaultClassName} {
 		later := ippacket.Flow{Source: first.Source, Destination: first.Destination, Protocol: first.Protocol, Fragment: ippacket.LaterFragment, DatagramID: datagramID}
-		cache.ResolveFragment(1, &later)
+		cache.ResolveFragment(0, 1, &later)
 		assert.Equal(t, expectedClass, table.Classify(1, &later).Class.Name)
 	}
 }

@@ -46,7 +46,7 @@ type flowTable = flowcache.Table[flowEntry]
 // classifyFlow returns the decision on w.flow from the site source. entry is valid for policy.Forward.
 func (w *worker) classifyFlow(source wire.SiteID, label uint32) (decision policy.Decision, entry *flowEntry) {
 	if w.flow.Fragment != ippacket.Unfragmented {
-		w.fragments.ResolveFragment(source, &w.flow)
+		w.fragments.ResolveFragment(w.Now(), source, &w.flow)
 	}
 	entry = w.flows.GetEntry(label)
 	decision = entry.decision.Classify(w.config.policy, source, &w.flow)

@@ -45,7 +45,8 @@ func (s *attachedSite) getFragments() *siteFragments {
 	return s.fragments.Load()
 }
 
-func (w *worker) handleFragment(source *attachedSite, packet *ingressPacket) (reason drop.Reason) {
+func (w *worker) handleFragment(source *attachedSite, packet *ingressPacket) drop.Reason {
+	reason := drop.None
 	isHeld, released := w.resolveFragment(source, packet)
 	if !isHeld {
 		reason = w.handleParsedPacket(source, packet)
@@ -63,7 +64,7 @@ func (w *worker) resolveFragment(source *attachedSite, packet *ingressPacket) (i
 	fragments, now := source.getFragments(), w.Now()
 	fragments.mutex.Lock()
 	defer fragments.mutex.Unlock()
-	fragments.cache.ResolveFragment(source.id, &w.flow)
+	fragments.cache.ResolveFragment(now, source.id, &w.flow)
 	isHeld = w.flow.Fragment.IsLater() && w.config.policy.MayDeny(source.id, &w.flow)
 
 	expiredCount := 0
@@ -75,7 +76,7 @@ func (w *worker) resolveFragment(source *attachedSite, packet *ingressPacket) (i
 	}
 	w.node.mesh.Drops.Add(drop.Denied, expiredCount)
 	fragments.held = slices.DeleteFunc(slices.Delete(fragments.held, 0, expiredCount), func(held heldFragment) bool {
-		if fragments.cache.ResolveFragment(source.id, &held.flow); held.flow.Fragment.IsLater() {
+		if fragments.cache.ResolveFragment(now, source.id, &held.flow); held.flow.Fragment.IsLater() {
 			return false
 		}
 		released = append(released, held)

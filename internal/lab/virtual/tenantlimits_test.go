@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,5 +52,32 @@ func TestLaterFragmentsFollowTheRuleOfTheirDatagram(t *testing.T) {
 		assert.Zero(b.t, countDelivered(23, 4, 1, 0), "reordered")
 		assert.Zero(b.t, countDelivered(2049, 5, 1), "without its first fragment")
 		assert.Equal(b.t, 2, countDelivered(2049, 6, 1, 0), "behind a held fragment")
+	})
+}
+
+func TestInterleavedFragmentsPassADenyRuleForAnotherPort(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 14, popCount: 3}, func(b *backbone) {
+		b.putObjects(v1.NewObject(&v1.Policy{Name: "first", Tenant: "first", Rules: []*v1.Rule{{DestinationPorts: []string{"161"}, Deny: true}}}))
+		random := rand.New(rand.NewPCG(1, 2))
+		var fragments [2][][]byte
+		for range 200 {
+			packet := ippacket.AppendUDP(nil, &ippacket.Flow{Source: getSiteAddress(0), Destination: getSiteAddress(1), DestinationPort: 2049}, make([]byte, 1000))
+			packet[4], packet[5], packet[6] = byte(random.Int()), byte(random.Int()), 0 // without Don't Fragment
+			first, second, ok := ippacket.SplitIPv4(packet, 600)
+			require.True(b.t, ok)
+			fragments[0], fragments[1] = append(fragments[0], first), append(fragments[1], second)
+		}
+		deliveredCount, unsent := 0, slices.Concat(fragments[:]...)
+		for end := time.Now().Add(time.Second + maxFlightTime); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if len(unsent) > 0 {
+				b.sites[0].queue.Inject(unsent[0])
+				unsent = unsent[1:]
+			}
+			for ; len(b.sites[1].otherPackets) > 0; deliveredCount++ {
+				<-b.sites[1].otherPackets
+			}
+		}
+		assert.Equal(b.t, 400, deliveredCount)
 	})
 }
