@@ -7,7 +7,7 @@
 **Cause.** The command cannot know which local address each NAT maps to, so both ports get the wildcard. One shared socket would
 not choose the provider that a datagram leaves by.
 
-**Fix.** The manual states the limit, and the error now names the cause and the remedy: one UDP port per provider.
+**Still open.** The manual states the limit, and the error now names the cause and the remedy: one UDP port per provider.
 
 **Rejected.** Binding the advertised addresses would make `init` succeed with a replica that receives nothing. A flag for the listen addresses would be a new feature.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/profile"
 )
 
@@ -41,7 +42,7 @@ func TestReplicaBehindNATNeedsOneUDPPortPerProvider(t *testing.T) {
 		return code, builder.String()
 	}
 	code, output := initialize("198.51.100.1:7400")
-	assert.NotZero(t, code)
+	knownbug.ExpectFailure(t, "journal/bug-replica-behind-nat.md", knownbug.Deterministic, func(t require.TestingT) { require.Zero(t, code, output) })
 	assert.Contains(t, output, "behind a NAT, give each provider its own UDP port")
 	code, output = initialize("198.51.100.1:7401")
 	assert.Zero(t, code, output)
