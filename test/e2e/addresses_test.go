@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
@@ -26,7 +28,14 @@ func TestNodesServeWhileAProvidersAddressIsMissing(t *testing.T) {
 
 	c.backbone.requireScript("for i in 1 11; do ip address add 192.0.2.$i/24 dev underlay; ip address delete 192.0.2.$((i+1))/24 dev underlay; done")
 	client.waitForReply("10.2.0.1")
-	c.requireCLI("pop drain west --provider b --no-wait") // The wait is also for each undrained port, and this one has no address.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, _ := c.runCLI("status")
+		assert.Regexp(t, `west +up .*b\(down\)`, output)
+	}, 30*time.Second, 100*time.Millisecond)
+	output, err := c.runCLI("status --wait --timeout 4s")
+	require.Error(t, err, output)
+	assert.Contains(t, output, "port b of west")
+	c.requireCLI("pop drain west --provider b --no-wait")
 	status := c.requireCLI("status --wait")
 	assert.Contains(t, status, "2 of 3 report")
 	assert.NotContains(t, status, "no PoP reports")
