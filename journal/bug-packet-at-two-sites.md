@@ -22,3 +22,9 @@
   between the two.
 - **Tests:** `TestNoPacketReachesBothOwnersOfAMovedPrefix`, `TestNoPacketReachesBothAnOwnerAndItsBackupSite`,
   `TestCopiesThroughTwoMembersFollowABackupSite`, `TestASecondDeliveryToAnySiteIsADuplicate`.
+
+## A regression
+
+An independent model tester found that removing a summary prefix cost every trading flow to a nested site a round trip of packets. The PoP
+demanded a pin under any reassigned prefix. It now ignores those that are shorter than the address's longest match, and records a new prefix
+within a reassigned one instead (`TestChangeOfASummaryPrefixCostsNestedSitesNoPacket`, `TestNoPacketReachesBothAFormerSummaryAndANewPrefix`).

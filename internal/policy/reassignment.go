@@ -9,8 +9,16 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// ListReassignedPrefixes yields the prefixes in which update, which led from previous to t, may have taken an address from a site.
-func (t *Table) ListReassignedPrefixes(previous *Table, update *vasterlinev1.ConfigUpdate) iter.Seq2[wire.TenantID, netip.Prefix] {
+// ChangedPrefix is a prefix that is new, or no longer leads to the same site.
+type ChangedPrefix struct {
+	netip.Prefix
+	Tenant wire.TenantID
+	// IsReassigned means that the change may have taken an address from a site.
+	IsReassigned bool
+}
+
+// ListChangedPrefixes takes the update that led from previous to t.
+func (t *Table) ListChangedPrefixes(previous *Table, update *vasterlinev1.ConfigUpdate) iter.Seq[ChangedPrefix] {
 	var changed []*Site
 	if update.GetFull() {
 		changed = previous.sites.collectValues()
@@ -19,10 +27,12 @@ func (t *Table) ListReassignedPrefixes(previous *Table, update *vasterlinev1.Con
 		name := object.GetSite().GetName()
 		changed = append(changed, previous.SiteByName(name), t.SiteByName(name))
 	}
-	return func(yield func(wire.TenantID, netip.Prefix) bool) {
+	return func(yield func(ChangedPrefix) bool) {
 		for _, site := range slices.DeleteFunc(changed, func(site *Site) bool { return site == nil }) {
 			for _, prefix := range site.Prefixes {
-				if owner := previous.findOwner(site.Tenant, prefix); owner != 0 && owner != t.findOwner(site.Tenant, prefix) && !yield(site.Tenant, prefix) {
+				before, length := previous.FindOwner(site.Tenant, prefix)
+				after, _ := t.FindOwner(site.Tenant, prefix)
+				if (before != after || length != prefix.Bits()) && !yield(ChangedPrefix{prefix, site.Tenant, before != 0 && before != after}) {
 					return
 				}
 			}
@@ -30,12 +40,12 @@ func (t *Table) ListReassignedPrefixes(previous *Table, update *vasterlinev1.Con
 	}
 }
 
-// findOwner returns the site with the longest prefix that contains prefix, or 0.
-func (t *Table) findOwner(id wire.TenantID, prefix netip.Prefix) wire.SiteID {
+// FindOwner returns the longest prefix of a tenant that contains prefix, as its site and length. Both are 0 without one.
+func (t *Table) FindOwner(id wire.TenantID, prefix netip.Prefix) (owner wire.SiteID, length int) {
 	if tenant := t.tenants.get(id); tenant != nil {
-		if owner, found := tenant.routes.LookupPrefix(prefix); found {
-			return owner.ID
+		if match, site, found := tenant.routes.LookupPrefixLPM(prefix); found {
+			return site.ID, match.Bits()
 		}
 	}
-	return 0
+	return 0, 0
 }

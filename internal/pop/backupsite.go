@@ -49,6 +49,18 @@ func (w *worker) awaitsOtherEdge(site *attachedSite) bool {
 	return slices.ContainsFunc(active.ListPeers(), func(peer *mesh.Peer) bool { return w.Now()-peer.GetLastHeardTime() < edgeTakeoverTimeout })
 }
 
+// checkOtherEdge follows a change of the link changed. If the whole site has failed, a standby that is not probed, such as
+// one on a metered uplink, would delay the backup site by edgeTakeoverTimeout.
+func (w *worker) checkOtherEdge(site *attachedSite, changed *mesh.Peer) {
+	selection, active := changed.Selection(), site.edges.active.Load()
+	isInDoubt := selection.State() <= health.Suspect || selection.IsUnresponsive() || selection.IsProbeOverdue()
+	if isInDoubt && site.edges.findEdge(changed) == active && w.awaitsOtherEdge(site) {
+		if other := site.edges.byIndex[1-active.index].Load(); other != nil {
+			other.CheckUplinks(^wire.UplinkBitmap(0))
+		}
+	}
+}
+
 // gradeOwnAccess reports a takeover between two edges as a doubt, which moves no connection to a backup site.
 func (w *worker) gradeOwnAccess(site *attachedSite) failover.Grade {
 	grade := site.getGrade()

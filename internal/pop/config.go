@@ -80,11 +80,11 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	next.bulkClass, next.classVersions = findBulkClass(table), n.usage.RegisterClasses(table, previous.classVersions)
 	now := n.mesh.Now()
 	next.recordMoves(now, previous.policy, update)
-	for tenant, prefix := range table.ListReassignedPrefixes(previous.policy, update) {
+	for changed := range table.ListChangedPrefixes(previous.policy, update) {
 		if next.reassignments == nil {
 			next.reassignments = &reassignments{}
 		}
-		next.reassignments.addPrefix(now, tenant, prefix)
+		next.reassignments.addPrefix(now, changed)
 	}
 	for id, move := range next.moves {
 		isAssignedHere := move.startedAt == now && slices.Contains(move.candidates, n.id) && !slices.Contains(move.previous, n.id)

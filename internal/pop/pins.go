@@ -8,6 +8,7 @@ import (
 
 	"github.com/gaissmai/bart"
 
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -25,7 +26,12 @@ type reassignments struct {
 	rotatesAt   time.Duration
 }
 
-func (r *reassignments) addPrefix(now time.Duration, tenant wire.TenantID, prefix netip.Prefix) {
+// addPrefix also records a new prefix within a reassigned one, which it hides from containsAddress.
+func (r *reassignments) addPrefix(now time.Duration, changed policy.ChangedPrefix) {
+	tenant, prefix := changed.Tenant, changed.Prefix
+	if !changed.IsReassigned && !r.containsPrefix(now, tenant, prefix, 0) {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	endsAt := now + reassignmentDuration
@@ -39,18 +45,23 @@ func (r *reassignments) addPrefix(now time.Duration, tenant wire.TenantID, prefi
 	r.endsAt.Store(int64(endsAt))
 }
 
-// containsAddress takes a nil r for a node that has seen no reassignment.
-func (r *reassignments) containsAddress(now time.Duration, tenant wire.TenantID, address netip.Addr) bool {
-	return r != nil && int64(now) < r.endsAt.Load() && r.searchGenerations(now, tenant, address)
+// containsAddress ignores a prefix that is shorter than the longest match in table. r may be nil.
+func (r *reassignments) containsAddress(now time.Duration, table *policy.Table, tenant wire.TenantID, address netip.Addr) bool {
+	if r == nil || int64(now) >= r.endsAt.Load() {
+		return false
+	}
+	host := netip.PrefixFrom(address, address.BitLen())
+	_, length := table.FindOwner(tenant, host)
+	return r.containsPrefix(now, tenant, host, length)
 }
 
-func (r *reassignments) searchGenerations(now time.Duration, tenant wire.TenantID, address netip.Addr) bool {
+func (r *reassignments) containsPrefix(now time.Duration, tenant wire.TenantID, prefix netip.Prefix, minLength int) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, generation := range r.generations {
 		if table := generation[tenant]; table != nil {
-			for _, endsAt := range table.Supernets(netip.PrefixFrom(address, address.BitLen())) {
-				if now < endsAt {
+			for reassigned, endsAt := range table.Supernets(prefix) {
+				if now < endsAt && reassigned.Bits() >= minLength {
 					return true
 				}
 			}
@@ -67,7 +78,7 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 	}
 	destination := packet.destination
 	hint := wire.DestinationHint{}
-	if destination.ID != packet.entry.destination.ID || w.config.reassignments.containsAddress(w.Now(), destination.Tenant, w.flow.Destination) {
+	if destination.ID != packet.entry.destination.ID || w.config.reassignments.containsAddress(w.Now(), w.config.policy, destination.Tenant, w.flow.Destination) {
 		hint.Pin = wire.NewPin(destination.ID)
 	}
 	pin := packet.Tag.GetPin()

@@ -122,6 +122,7 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 			w.announceSiteFailure(site)
 		}
 		w.announceSiteReturn(site)
+		w.checkOtherEdge(site, peer)
 	}
 	if changed, ok := peer.Owner.(*memberLink); ok {
 		changed.pop.checkMembers(changed.pop.members.SetState(changed.index, member.GradeLink(peer.Selection())))

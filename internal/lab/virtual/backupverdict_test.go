@@ -57,3 +57,23 @@ func TestIdleIngressLearnsAtOnceThatTheOwnerHasReturned(t *testing.T) {
 		}
 	})
 }
+
+// No PoP probes a metered uplink, so a dead standby looks present until it is checked.
+func TestBackupSiteTakesOverFromAnOwnerWithAMeteredStandby(t *testing.T) {
+	for _, kind := range []trafficKind{voice, large, {interval: 100 * time.Millisecond}} {
+		t.Run(fmt.Sprintf("DSCP %d every %v", kind.dscp, kind.interval), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 197, popCount: 4, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+				b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+				b.putObjects(v1.NewObject(b.sites[sin].object))
+				p := b.startTwoEdges(false)
+				b.measureDeliveries(kind, lhr, 2*time.Second)
+				p.hosts[0].stop()
+				p.hosts[1].stop()
+				if arrivals := b.measureDeliveries(kind, lhr, 4*time.Second); assert.NotEmpty(b.t, arrivals[sin]) {
+					assert.LessOrEqual(b.t, arrivals[sin][0], 1500*time.Millisecond)
+				}
+			})
+		})
+	}
+}

@@ -112,3 +112,37 @@ func TestNoPacketReachesBothAnOwnerAndItsBackupSite(t *testing.T) {
 		b.assertSingleRecipients(b.recordRecipients(voice, 4*time.Second, true), iad, 200)
 	})
 }
+
+func TestChangeOfASummaryPrefixCostsNestedSitesNoPacket(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 195, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		hub, flows := b.sites[sin].object, []*flow{b.startFlow(trading, lhr, iad)}
+		hub.Prefixes = append(hub.Prefixes, "0.0.0.0/0")
+		b.putObjects(v1.NewObject(hub))
+		time.Sleep(2 * time.Second)
+		hub.Prefixes = hub.Prefixes[:1]
+		b.assertNoLoss(observeFlows(flows, 2*time.Second, func() { b.putObjects(v1.NewObject(hub)) }))
+	})
+}
+
+// The new prefix has no previous owner, but a copy may have followed the summary that has just been removed.
+func TestNoPacketReachesBothAFormerSummaryAndANewPrefix(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 196, popCount: 3}, func(b *backbone) {
+		hub, branch := b.sites[sin].object, b.sites[iad].object
+		prefixes := branch.Prefixes
+		hub.Prefixes, branch.Prefixes = append(hub.Prefixes, "0.0.0.0/0"), nil
+		b.putObjects(v1.NewObject(hub), v1.NewObject(branch))
+		time.Sleep(2 * stableTime)
+		time.AfterFunc(time.Second, func() {
+			b.pops[lhr].resumeAt.Store(time.Now().Add(700 * time.Millisecond).UnixNano())
+			time.Sleep(200 * time.Millisecond)
+			hub.Prefixes, branch.Prefixes = hub.Prefixes[:1], prefixes
+			for _, changed := range []*v1.Site{hub, branch} {
+				b.putObjects(v1.NewObject(changed))
+				assert.NoError(b.t, b.pops[lhr].store.Load().AdoptConfig(b.config.Load()))
+			}
+		})
+		b.assertSingleRecipients(b.recordRecipients(voice, 4*time.Second, false), iad, 50)
+	})
+}
