@@ -36,4 +36,4 @@ After these, four seeds at each load had no `rate_limit` drop.
 A failure gives no notice, so its bulk waits for the next epoch, and without a controller it stays at the idle limits: 77% was dropped in the 12-PoP test.
 A demand that is already limited releases nothing, because its remaining flows would take the capacity back.
 
-The policers still drop packets near a link's limit. With [the limit that follows the bound](bound-limit.md), 40 of 40 runs at 53% load lost nothing, and 22 of 24 at 67%. At 76%, each run dropped 1,500 to 2,600.
+The policers still drop packets near a link's limit. With [the limit that follows the bound](bound-limit.md), 40 of 40 runs at 53% load lost nothing, and 22 of 24 at 67%. At 76%, each run dropped 1,500 to 2,600, which [a soft backoff](bug-drain-of-full-ports.md) has since reduced.

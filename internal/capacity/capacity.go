@@ -14,6 +14,7 @@ import (
 	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/qos"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -23,6 +24,8 @@ const (
 	policerUtilization = 0.838
 	// policerMarginBps is for slow links, where a few datagrams more in one second are over 1%.
 	policerMarginBps = 4 * 8 * wire.UnderlayMTU
+	// linkMarginBps applies to each loaded link of a reduced inbound port.
+	linkMarginBps = 1.25 * 8 * wire.UnderlayMTU
 	// policerBurst absorbs batching. It adds nothing to the rate of a sustained overload.
 	policerBurst = 15 * time.Millisecond
 	// maxExtraBurst keeps a burst within a provider's queue of 50 ms.
@@ -95,7 +98,9 @@ type policer struct {
 // getDropRange returns the range of the backlog over which the drop probability rises from 0 to 1.
 // With a fixed threshold, a slight overload of periodic flows would drop the same flow every time.
 func (g *policer) getDropRange() time.Duration {
-	return max(minDropRange, g.GetDrainTime(2*wire.UnderlayMTU))
+	// The many small rate grants of a cut port would together hold seconds of its capacity.
+	const maxDropRange = 50 * time.Millisecond
+	return max(minDropRange, min(g.GetDrainTime(2*wire.UnderlayMTU), maxDropRange), g.GetDrainTime(wire.UnderlayMTU/2))
 }
 
 // getExcess returns the drop probability, which continues above 1.
@@ -112,7 +117,7 @@ func (g *policer) getExcess(now time.Duration) float64 {
 func (g *policer) getBurst() time.Duration { return policerBurst + time.Duration(g.extraBurst.Load()) }
 
 func (g *policer) getMaxBacklog() time.Duration {
-	return g.getBurst() + 2*policerBurst + 3*g.getDropRange()
+	return g.getBurst() + 2*policerBurst + 3*max(minDropRange, g.GetDrainTime(2*wire.UnderlayMTU))
 }
 
 // setLimit lets a link with spare capacity pass the backlog of a host that was late.
@@ -168,7 +173,9 @@ func (n *Node) Configure(peers []*Peer, getCapacity func(*Peer, wire.ProviderID)
 		port.inbound.estimate.declaredBps = portBps
 		port.inbound.mutex.Unlock()
 		for _, peer := range peers {
-			peer.paths[provider].outbound.estimate.declaredBps = getCapacity(peer, provider)
+			pathBps := getCapacity(peer, provider)
+			peer.paths[provider].outbound.estimate.declaredBps = pathBps
+			peer.paths[provider].outbound.diverted.SetRate(min(pathBps, portBps) * maxSoftRefusal)
 			peer.paths[provider].outbound.updatePolicer(n.updatedAt)
 		}
 	}
@@ -267,10 +274,25 @@ func (n *Node) getLocalExcess(now time.Duration, peer *Peer, provider wire.Provi
 
 func (n *Node) getExcess(now time.Duration, peer *Peer, provider wire.ProviderID, isPlanned bool) float64 {
 	sent, excess := &peer.paths[provider].outbound, n.getLocalExcess(now, peer, provider)
-	if (!isPlanned || sent.mustBackOff.Load()) && sent.hasGrant(now) {
-		return max(excess, sent.grant.getExcess(now))
+	switch {
+	case isPlanned && !sent.mustBackOff.Load() || !sent.hasGrant(now):
+		return excess
+	case isPlanned && sent.isBackoffSoft.Load():
+		return max(excess, min(sent.grant.getExcess(now), maxSoftRefusal))
 	}
-	return excess
+	return max(excess, sent.grant.getExcess(now))
+}
+
+// DivertPacket returns one of candidates for a packet that AdmitsPacket has refused. The controller fills the best
+// paths first, so others often have room for the few percent by which a limit is under the plan. It needs a rate
+// grant there, because the peer's port is otherwise unprotected.
+func (n *Node) DivertPacket(now time.Duration, peer *Peer, refused wire.ProviderID, candidates link.ProviderSet, wireBytes int) (_ wire.ProviderID, ok bool) {
+	for provider := range candidates.All() {
+		if provider != refused && peer.paths[provider].outbound.hasGrant(now) && n.getExcess(now, peer, provider, false) == 0 {
+			return provider, peer.paths[refused].outbound.diverted.AddBytes(now, wireBytes, updateInterval)
+		}
+	}
+	return refused, false
 }
 
 func (n *Node) takeExemption(now time.Duration, flowLabel uint32) bool {

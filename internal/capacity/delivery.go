@@ -47,12 +47,12 @@ type standingQueue struct {
 	queued queuedRate
 }
 
-func (q *standingQueue) addSample(reception *link.Reception, rawDelay wire.Timestamp) {
+func (q *standingQueue) addSample(reception *link.Reception, rawDelay wire.Timestamp, missingCount int) {
 	const slowdown = 3 // The usual base delay absorbs a standing queue after a second.
 	if q.base.AddSample(time.Minute+reception.ArrivedAt/slowdown, rawDelay); rawDelay.Sub(q.base.GetRawDelay()) < overflowDelay {
 		q.window = sample{arrivedAt: reception.ArrivedAt}
 	} else {
-		q.window.addSample(&sample{wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: reception.MissingCount})
+		q.window.addSample(&sample{wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: missingCount})
 	}
 }
 

@@ -12,9 +12,21 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 	port := &n.ports[provider].inbound
 	shares := n.divideTest(now, provider, &port.resource, func(received *path) *loadMeter { return &received.inbound.load })
 	kind := port.divideLimit(now, shares)
+	// The packets that keep slow flows alive exceed the rate grants, and on many links they alone could fill a cut port.
+	const exemptFraction = 0.2
+	linkCount := max(len(shares), 1) * (1 + len(n.siblingLoads[resourceKey{provider: uint32(provider), isInbound: true}]))
+	if port.linkCount = max(port.linkCount, linkCount); !port.estimate.isReduced() {
+		port.linkCount = linkCount
+	}
+	exemptKbps := max(toKbps(port.getLimit(now)*exemptFraction/float64(port.linkCount)), 1)
+	var softLimitKbps uint32
+	if port.updateStrictness(now); kind == wire.FeedbackBackoff && !port.isBackoffStrict {
+		softLimitKbps = toKbps(port.getLimit(now))
+	}
 	for _, share := range shares {
 		output.addFeedback(share.path, wire.LoadFeedback{
-			Kind: kind, PathKbps: toKbps(share.inbound.grantBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
+			Kind: kind, InboundPortKbps: softLimitKbps, OutboundPortKbps: exemptKbps,
+			PathKbps: toKbps(share.inbound.grantBps), PaddingKbps: toKbps(share.paddingBps), MaxPaddingKbps: toKbps(share.maxPaddingBps),
 		})
 	}
 	isDivided := port.isDivided(now) && port.suspicion.isActive(now)
@@ -30,14 +42,27 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 		if !port.estimate.isDeepCut() { // Enough to become a loaded path.
 			grantBps = max(grantBps, n.getMinLoad(&port.resource)*1.25)
 		}
-		idleGrant = wire.LoadFeedback{Kind: kind, PathKbps: toKbps(grantBps), MaxPaddingKbps: spareKbps / 2}
+		idleGrant = wire.LoadFeedback{Kind: kind, InboundPortKbps: softLimitKbps, PathKbps: toKbps(grantBps), MaxPaddingKbps: spareKbps / 2}
 	}
+	idleGrant.OutboundPortKbps = exemptKbps
 	for _, peer := range n.peers {
 		received := &peer.paths[provider]
 		if (received.inbound.wasTested || isDivided) && !slices.ContainsFunc(shares, func(share testShare) bool { return share.path == received }) {
 			output.addFeedback(received, idleGrant)
 		}
 	}
+}
+
+// updateStrictness keeps a backoff soft while refusing maxSoftRefusal of the planned bulk holds the limit. That of a
+// slow, healthy port is often just under the plan, and strict rate grants would drop most of a flow that moves to it.
+func (p *inboundPort) updateStrictness(now time.Duration) {
+	const maxExcessCount, maxPlanError = 4, 1.05
+	limitBps, plannedBps := p.getLimit(now), p.getPlannedLoad()
+	if p.excessCount++; p.load.getRate() < limitBps*(1+tolerance) {
+		p.excessCount = 0
+	}
+	needsMoreRefusal := limitBps < plannedBps*fullUtilization || p.load.getSustained() > plannedBps*maxPlanError || p.excessCount > maxExcessCount
+	p.isBackoffStrict = now < p.backoffUntil && (p.isBackoffStrict || p.estimate.isReduced() || needsMoreRefusal)
 }
 
 // usesShare allows for the rate grants that its links leave unused.

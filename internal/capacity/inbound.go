@@ -41,10 +41,11 @@ func (i *inbound) recordSample(s *sample, paddedBytes int) {
 
 type inboundPath struct {
 	inbound
-	load     loadMeter
-	grantBps float64
-	base     baseDelay
-	standing standingQueue
+	load       loadMeter
+	grantBps   float64
+	base       baseDelay
+	standing   standingQueue
+	reordering reorderingFilter
 	// senderPort has this path's arrival times, and all bytes that left the sender's port meanwhile.
 	senderPort arrivalLog
 	portOffset uint32
@@ -68,6 +69,9 @@ type inboundPort struct {
 	previous     peerSample
 	// Until overflowEnd, the port explains the standing queues of its paths.
 	overflowEnd time.Duration
+	// isBackoffStrict lasts until the backoff ends. excessCount counts the consecutive updates with a load over the limit.
+	isBackoffStrict bool
+	excessCount     int
 }
 
 type peerSample struct {
@@ -131,10 +135,11 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 		state.congestedUntil = arrivedAt + congestionDuration
 		output.addFeedback(received, wire.LoadFeedback{Kind: wire.FeedbackBurstRequest})
 	}
-	state.standing.addSample(reception, rawDelay)
+	missingCount := state.reordering.filterMissingCount(arrivedAt, reception.MissingCount)
+	state.standing.addSample(reception, rawDelay, missingCount)
 	s := sample{
 		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.GetRawDelay()),
-		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: reception.MissingCount,
+		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: missingCount,
 		delayingBytes: max(min(reception.WireBytes, wire.UnderlayMTU)-maxProbeBytes, 0),
 	}
 	s.sharing = port.compareDelay(peer, &s)

@@ -34,6 +34,9 @@ func (r *resource) getLimit(now time.Duration) float64 {
 	if r.estimate.isDeepCut() { // Each link has its own burst and probes, and a summed bound can be half a datagram too high.
 		marginBps *= 1.5 + r.getForeignWeight()/2
 	}
+	if r.estimate.isReduced() { // A small rate grant acts whole datagrams late, and the errors of all links can coincide.
+		marginBps = max(marginBps, float64(r.linkCount)*linkMarginBps)
+	}
 	return max(limitBps-marginBps-r.predictPadding(now), limitBps/2)
 }
 

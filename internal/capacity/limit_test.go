@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 // testedLink is a full link of 100 Mbit/s whose load follows its limit, and whose tests deliver at most capacityBps.
@@ -84,4 +85,16 @@ func TestNewLeaderKeepsTheLimit(t *testing.T) {
 	}
 	l.setLeader(l.now, nil)
 	assert.Less(t, l.getLimit(l.now), 0.82*l.capacityBps)
+}
+
+func TestLimitAfterAnOverflowIsCloseToTheBound(t *testing.T) {
+	const overflowAt = time.Hour
+	port := resource{estimate: estimate{declaredBps: 100e6}}
+	port.suspicion.recordOverflow(measurement{5e6, overflowAt})
+	port.recordBound(measurement{10e6, overflowAt + testPeriod})
+	limitBps := port.getLimit(overflowAt + doubtTimeout)
+	assert.InDelta(t, 8.15e6, limitBps, 0.35e6)
+	knownbug.ExpectFailure(t, "journal/bug-deep-cut-with-many-links.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.GreaterOrEqual(t, limitBps, 8e6)
+	})
 }

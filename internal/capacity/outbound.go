@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ const (
 	grantLifetime = 2 * time.Second
 	// fullUtilization is the load from which the sender's port explains a queue on its paths.
 	fullUtilization = 0.93
+	// maxSoftRefusal is the highest fraction of planned bulk that a soft backoff refuses, and of a path's capacity that is diverted.
+	maxSoftRefusal = 0.1
 )
 
 type outboundPath struct {
@@ -24,6 +27,9 @@ type outboundPath struct {
 	grant          policer
 	grantEnd       atomic.Int64
 	mustBackOff    atomic.Bool
+	isBackoffSoft  atomic.Bool
+	// diverted drains at the rate up to which refused bulk may take other providers.
+	diverted qos.Bucket
 	// minBulk drains at the rate up to which packets with priority may exceed the grant.
 	minBulk qos.Bucket
 	// throttle limits bulk on a shared link from an overflow until throttleEnd.
@@ -131,9 +137,10 @@ func (p *outboundPath) setGrant(now time.Duration, feedback *wire.LoadFeedback) 
 	if isBackoff := feedback.Kind == wire.FeedbackBackoff; !p.mustBackOff.Swap(isBackoff) && isBackoff {
 		p.grant.Reset() // Planned traffic was free to exceed it.
 	}
+	p.isBackoffSoft.Store(feedback.InboundPortKbps > 0)
 	p.grantBps, p.paddingBps, p.maxPaddingBps = toBps(feedback.PathKbps), toBps(feedback.PaddingKbps), toBps(feedback.MaxPaddingKbps)
 	p.grant.setLimit(p.grantBps, 0)
-	p.minBulk.SetRate(max(p.grantBps*tolerance, idleBps))
+	p.minBulk.SetRate(max(p.grantBps*tolerance, min(cmp.Or(toBps(feedback.OutboundPortKbps), idleBps), idleBps)))
 	p.grant.trimBacklog(now)
 	p.grantEnd.Store(int64(now + grantLifetime))
 }

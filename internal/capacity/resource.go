@@ -37,6 +37,8 @@ type resource struct {
 	lowBoundAt time.Duration
 	// isTestLimited is set if other links may be what keeps a test from delivering more.
 	isTestLimited bool
+	// linkCount is the number of loaded links to an inbound port, on all members. During a cut, it is the highest.
+	linkCount int
 	// Until backoffUntil, each part, and each sender to an inbound port, is held to its share.
 	backoffUntil time.Duration
 }

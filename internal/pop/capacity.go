@@ -33,8 +33,8 @@ func (n *Node) configureCapacities(next *snapshot) {
 	})
 }
 
-// admitsPacket enforces the utilization limit on the hop that header has been given.
-func (w *worker) admitsPacket(next *memberLink, header wire.RouteHeader, hop mesh.Hop) bool {
+// admitsPacket enforces the utilization limit on the hop that header has been given. It may change the provider of hop.
+func (w *worker) admitsPacket(next *memberLink, header wire.RouteHeader, hop *mesh.Hop, recordSize int) bool {
 	if header.Service() != wire.ServiceBulk || !hop.IsTraffic {
 		return true
 	}
@@ -42,7 +42,9 @@ func (w *worker) admitsPacket(next *memberLink, header wire.RouteHeader, hop mes
 	// At a time from before a stall, all that other workers have sent since would count as a backlog.
 	for !w.node.capacity.AdmitsPacket(w.Now(), next.capacity, hop.Provider, isPlanned, header.FlowLabel()) {
 		if !w.DetectStall() {
-			return false
+			provider, ok := w.node.capacity.DivertPacket(w.Now(), next.capacity, hop.Provider, next.peer.Selection().GetBestProviders(), recordSize)
+			hop.Provider = provider
+			return ok
 		}
 	}
 	return true

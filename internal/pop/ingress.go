@@ -236,7 +236,7 @@ func (w *worker) beginRouted(stamp *wire.Stamp, provider wire.ProviderID, payloa
 	if provider != wire.AnyProvider {
 		hop.Provider = provider
 	}
-	if !w.admitsPacket(next, encoded, hop) {
+	if !w.admitsPacket(next, encoded, &hop, len(encoded)+payloadSize) {
 		return nil, nil, drop.UtilizationLimit
 	}
 	value := w.BeginRecord(hop, wire.RecordRouted, len(encoded)+payloadSize)

@@ -55,7 +55,7 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 		return drop.None
 	}
 	hop := w.selectHop(nextLink, header)
-	if !w.admitsPacket(nextLink, header, hop) {
+	if !w.admitsPacket(nextLink, header, &hop, len(value)) {
 		return drop.UtilizationLimit
 	}
 	if header.Kind() == wire.PayloadPacket {

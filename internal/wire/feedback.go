@@ -22,9 +22,10 @@ const (
 	// FeedbackBurstRequest asks for a burst, because the capacity may not be what the sender assumes.
 	FeedbackBurstRequest
 	// FeedbackGrant gives the path's share of an inbound port, which binds unplanned bulk, and of
-	// that port's next load test.
+	// that port's next load test. OutboundPortKbps, if set, bounds the rate by which slow flows may exceed it.
 	FeedbackGrant
-	// FeedbackBackoff is a rate grant that binds all bulk, because the port is over its limit.
+	// FeedbackBackoff is a rate grant that binds all bulk, because the port is over its limit. InboundPortKbps
+	// is set to that limit if it is only slightly under the planned load. Most planned bulk may then exceed the grant.
 	FeedbackBackoff
 	// FeedbackBackup gives the peer a copy of a PoP's estimates of its port and of its path to that peer.
 	FeedbackBackup

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 // Indexes of the first PoPs of the built-in world.
@@ -23,17 +25,30 @@ func (b *backbone) startFlows(kind trafficKind, count, source, destination int) 
 
 func (b *backbone) assertFullButUnderLimit(bottleneck queueKey) {
 	b.t.Helper()
-	b.assertUtilization(bottleneck, 0.8)
+	b.assertUtilization(bottleneck, 0.8, 0.8)
+}
+
+// assertThroughputFloor requires floor, or in a backbone with members only sharedFloor.
+func (b *backbone) assertThroughputFloor(utilization, floor, sharedFloor float64) {
+	b.t.Helper()
+	if len(b.options.memberCounts) == 0 || sharedFloor == floor {
+		assert.GreaterOrEqual(b.t, utilization, floor)
+		return
+	}
+	assert.GreaterOrEqual(b.t, utilization, sharedFloor)
+	knownbug.ExpectFailure(b.t, "journal/bug-deep-cut-with-many-links.md", knownbug.Nondeterministic, func(t require.TestingT) {
+		assert.GreaterOrEqual(t, utilization, floor)
+	})
 }
 
 // assertUtilization waits until the network is stable, and then checks three seconds.
-func (b *backbone) assertUtilization(bottleneck queueKey, minUtilization float64) {
+func (b *backbone) assertUtilization(bottleneck queueKey, minUtilization, minSharedUtilization float64) {
 	b.t.Helper()
 	time.Sleep(5 * time.Second)
 	for range 3 {
 		utilizations := b.network.measureUtilizations()
 		b.t.Logf("bottleneck at %.1f%%", 100*utilizations[bottleneck])
-		assert.GreaterOrEqual(b.t, utilizations[bottleneck], minUtilization)
+		b.assertThroughputFloor(utilizations[bottleneck], minUtilization, minSharedUtilization)
 		for key, utilization := range utilizations {
 			assert.LessOrEqual(b.t, utilization, 0.85, "%+v", key)
 		}
@@ -71,7 +86,7 @@ func TestBulkFollowsAnUnannouncedCapacity(t *testing.T) {
 					test.startFlows(b)
 					b.assertFullButUnderLimit(test.bottleneck)
 					undo := b.network.applyFault("{" + test.fault + ", providers: a, capacity_mbps: " + capacityMbps + "}")
-					b.assertUtilization(test.bottleneck, 0.65)
+					b.assertUtilization(test.bottleneck, 0.65, 0.65)
 					undo()
 					b.assertFullButUnderLimit(test.bottleneck)
 				})

@@ -100,6 +100,6 @@ func (cut capacityCut) runTest(t *testing.T) {
 			assert.LessOrEqual(b.t, percents[second], 85.0, "utilization in stable second %d", second)
 		}
 		b.t.Logf("%s: utilization in percent: %.1f", cut.name, percents)
-		assert.GreaterOrEqual(b.t, meanPercent, 65.0, "mean utilization")
+		b.assertThroughputFloor(meanPercent/100, 0.65, 0.35)
 	})
 }

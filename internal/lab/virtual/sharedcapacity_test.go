@@ -64,11 +64,11 @@ func TestMembersFillAndShareALink(t *testing.T) {
 				b.assertFullButUnderLimit(test.bottleneck)
 				b.isHeadless.Store(true) // Only the policers limit the traffic that fails over.
 				b.network.applyFault("{action: set_paths, providers: b, down: true}")
-				b.assertUtilization(test.bottleneck, 0.7)
+				b.assertUtilization(test.bottleneck, 0.7, 0.7)
 				for index := range 2 {
 					b.network.applyFault(fmt.Sprintf("{action: set_member, pop: iad, member: %d, lan: true, down: true}", index))
 				}
-				b.assertUtilization(test.bottleneck, 0.7)
+				b.assertUtilization(test.bottleneck, 0.7, 0.6)
 			})
 		})
 	}

@@ -1,0 +1,18 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReorderingIsNoOverflow(t *testing.T) {
+	t.Parallel()
+	options := backboneOptions{seed: 5, popCount: 2, initialFaults: []string{onlyProviderA, "{action: set_paths, jitter_ms: 40}"}}
+	runBackbone(t, options, func(b *backbone) {
+		b.network.isReordering.Store(true)
+		for index, dscp := range []uint8{0, backup.dscp, trading.dscp, voice.dscp} {
+			b.startFlowsAtIAD(trafficKind{dscp, 17*time.Millisecond + time.Duration(index)*137*time.Microsecond, 1200})
+		}
+		b.assertNoLoss(observeFlows(b.flows, time.Minute, func() {}))
+	})
+}
