@@ -9,6 +9,6 @@ Found in virtual time, when a change of demand measurement made `TestTenantAtSev
 **Fix.** They are admitted like unplanned bulk. That test then failed in 1 of 210 runs, at another time, and an instrumented copy in 0 of 330.
 The traces also showed a flood piled on one of two capped routes, so that its single flow on the other kept both copies. Flooding flows now spread over all capped routes.
 
-**Cost.** Slight loss towards a full inbound port is measured more slowly.
+**Cost and limit.** A rate grant lags the load, so a port with 77% of calls still reached 88 to 89% for a second in 3 of 36 runs. Slight loss towards a full inbound port is measured more slowly.
 
 **Tests.** `TestLossTestsFitTheReceiversPort`, `TestFloodSpreadsOverAllCappedRoutes`.
