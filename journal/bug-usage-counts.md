@@ -13,6 +13,7 @@ The machine with a second copy waits 1 to 2 s, and then claims the packet from e
 A machine that has granted a packet does not count a late first copy. Usually the first machine that is asked has counted everything, which ends the claim.
 
 **Attempts.** At the `background` priority, loss tests starved the claims exactly while copies were lost. Without a cache of grants, a lost grant lost its packets.
+Claims to an unreachable PoP were futile, and `TestFurtherFaultsOfALastPoPThatWorksOneWay` lost a packet in 6 of 165 runs with them, for a reason that was not traced. They are no longer made.
 Counting unless another machine objects was not built: a partition would bill twice.
 
 **Cost.** Each divergent copy takes a hash and a mutex, which was not measured. A site with such traffic causes a claim and a grant for each second or 64 packets.

@@ -45,7 +45,9 @@ func (n *Node) listOtherMachines(config *snapshot, id wire.SiteID) (machines []w
 		return nil, false
 	}
 	pops := slices.Concat(site.PoPs, config.moves[id].previous)
-	if !slices.Contains(pops, n.id) {
+	table := n.routes.Load()
+	// A claim needs every grant, so it is futile while one of the PoPs is unreachable.
+	if !slices.Contains(pops, n.id) || table == nil || slices.ContainsFunc(pops, func(pop wire.PoPID) bool { return slices.Contains(table.UnreachablePoPs, pop) }) {
 		return nil, false
 	}
 	var others []wire.MemberID
