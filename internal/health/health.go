@@ -53,6 +53,14 @@ func (h *Health) RecordFault(now time.Duration, reason Reason) (hasChanged bool)
 	return hasChanged
 }
 
+// GetFailureDuration returns the age of the failure in progress, or 0 if there is none.
+func (h *Health) GetFailureDuration(now time.Duration) time.Duration {
+	if h.failedAt == 0 {
+		return 0
+	}
+	return now - h.failedAt
+}
+
 // CancelFailure waives the hold-down of the failure in progress, because it had another cause.
 func (h *Health) CancelFailure() { h.failedAt = 0 }
 

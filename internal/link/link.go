@@ -28,7 +28,13 @@ type Profile struct {
 	IsMetered bool
 	// IsSpare leaves the return of a peer that is down to the scheduled probes.
 	IsSpare bool
+	// IsPeerDrained means that a restart of the peer loses no packet.
+	IsPeerDrained bool
 }
+
+// RestartHoldDown is how long a PoP that restarts is avoided, from the detection of its failure. It equals the
+// recovery limit, so a second failure cannot take the next packet of a flow that has lost one to the first.
+const RestartHoldDown = 3 * time.Second
 
 // Link is one node's view of all paths to and from one peer. It is not safe for concurrent use.
 type Link struct {
@@ -45,9 +51,11 @@ type Link struct {
 	selection       Selection
 	// peerHealth counts failures of all paths at once, which say nothing about any one path.
 	peerHealth health.Health
-	check      check
-	line       line
-	ackTimer   ackTimer
+	// wasPeerDrained outlasts a drain until the next acknowledgement, because an undrain can precede the news of a restart.
+	wasPeerDrained bool
+	check          check
+	line           line
+	ackTimer       ackTimer
 	// These are from the peer's last wire.Ack.
 	peerSchedulingDelay time.Duration
 	isPeerOverflowing   bool
@@ -119,6 +127,7 @@ func (l *Link) SetProfile(profile Profile) {
 	if profile.IsLocal && !l.profile.IsLocal {
 		l.pool = &pool{}
 	}
+	l.wasPeerDrained = l.wasPeerDrained || profile.IsPeerDrained
 	if l.profile = profile; profile.Backbone || l.isPeerAnEdge() {
 		l.account.AssumeGrant(scheduler.IdlePoP)
 	} else {
@@ -167,12 +176,15 @@ func (l *Link) findPath(provider wire.ProviderID) *path {
 // Reset forgets all that depends on the peer's clock and counters, because the peer has started
 // anew, and probes every path. Poll must follow.
 func (l *Link) Reset(now time.Duration) {
+	var holdDown time.Duration
 	if l.resetAt != 0 {
+		if !l.isPeerAnEdge() && !l.wasPeerDrained {
+			holdDown = max(RestartHoldDown-l.peerHealth.GetFailureDuration(now), 0)
+		}
 		// However short, a restart is no false alarm. A node that was paused or cut off may notice it long after.
 		l.peerHealth.RecordFault(min(max(l.confirmedAt, l.resetAt), now-health.MinFlapDuration), health.TimedOut)
 	}
-	// A restart explains the failure, so only a repeated one is held down.
-	l.peerHealth.RecordRecovery(now, now, 0)
+	l.peerHealth.RecordRecovery(now, now, holdDown)
 	for _, current := range l.paths {
 		*current = path{
 			provider:      current.provider,

@@ -118,7 +118,7 @@ func (l *Link) confirmPath(now, sentAt time.Duration, acked *path) (wasInterrupt
 	if l.check.isUnresponsive {
 		l.releasedAt = now - l.check.roundTrip
 	}
-	l.confirmedAt, l.lastAckAt = max(l.confirmedAt, sentAt), now
+	l.confirmedAt, l.lastAckAt, l.wasPeerDrained = max(l.confirmedAt, sentAt), now, l.profile.IsPeerDrained
 	wasInterrupted = l.pool.confirmPort(now, sentAt, acked.provider) >= acked.confirmedAt
 	if acked.isAlive() {
 		return wasInterrupted

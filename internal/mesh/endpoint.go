@@ -21,7 +21,7 @@ type MemberEndpoint struct {
 func ParseMembers(endpoint *vasterlinev1.PopEndpoint) (members []MemberEndpoint) {
 	for _, listed := range endpoint.ListMembers() {
 		parsed := MemberEndpoint{PeerConfig: PeerConfig{Name: endpoint.GetName()}, Index: wire.MemberIndex(listed.GetIndex()), IsDrained: listed.GetDrained()}
-		parsed.DrainOrder = listed.GetDrainOrder()
+		parsed.DrainOrder, parsed.IsPeerDrained = listed.GetDrainOrder(), parsed.IsDrained || endpoint.GetDrained()
 		if copy(parsed.PublicKey[:], listed.GetPublicKey()) < len(parsed.PublicKey) || listed.GetIndex() >= wire.MaxMembers ||
 			len(listed.GetAddresses()) != len(endpoint.GetPorts()) {
 			continue

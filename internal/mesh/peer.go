@@ -52,6 +52,8 @@ type PeerConfig struct {
 	Profile            link.Profile
 	Providers, Drained link.ProviderSet
 	DrainOrders        [wire.MaxProviders]uint32
+	// IsPeerDrained covers the member and its PoP.
+	IsPeerDrained bool
 	// The rest is ignored for RoleSite. The rates are those declared for an uplink, or 0.
 	SendKbps, ReceiveKbps uint32
 	// Addresses is indexed by provider.
@@ -91,16 +93,17 @@ type Peer struct {
 	staleAddresses link.ProviderSet
 	timer          timer
 
-	name          string
-	isLocal       bool
-	addresses     [wire.MaxProviders]Address
-	qualities     [wire.MaxProviders]health.State
-	initiation    initiation
-	runs          *keyRuns
-	nextKeyID     uint8
-	isRemoved     bool
-	rateEstimator shaper.Estimator
-	markDetector  markDetector
+	name            string
+	isLocal         bool
+	addresses       [wire.MaxProviders]Address
+	qualities       [wire.MaxProviders]health.State
+	initiation      initiation
+	runs            *keyRuns
+	nextKeyID       uint8
+	isRemoved       bool
+	rateEstimator   shaper.Estimator
+	overloadLimiter shaper.OverloadLimiter
+	markDetector    markDetector
 	// sendKbps is the declared rate of an access line towards the peer, and receiveKbps that from it. 0 is unknown.
 	sendKbps, receiveKbps atomic.Uint32
 }
@@ -110,7 +113,7 @@ func (p *Peer) Configure(config *PeerConfig) {
 	p.mutex.Lock()
 	p.name, p.isLocal = config.Name, config.Profile.IsLocal
 	profile := config.Profile
-	profile.IsMetered = p.uplink.IsMetered
+	profile.IsMetered, profile.IsPeerDrained = p.uplink.IsMetered, config.IsPeerDrained
 	p.link.SetProfile(profile)
 	p.link.SetProviders(config.Providers, config.Drained)
 	p.link.SetDrainOrders(config.DrainOrders)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/qos"
@@ -115,6 +116,10 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 	site := w.node.tracker.GradeSite(w.Now(), home, packet.destination.ID, doubtedAt)
 	if site.Fault < health.Unresponsive && w.node.tracker.IsSiteGradeStale(w.Now(), id, packet.destination.ID) && w.config.policy.HasBackup(packet.destination.Site) {
 		site.Fault = health.Unresponsive // The worst grade that gives the backup site no packet.
+	}
+	// The edges of a PoP that has just restarted avoid it, so calls to them move too, instead of being hedged.
+	if recipient.peer.Selection().IsPeerRecovering() && w.Now()-choice.connectedAt < link.RestartHoldDown {
+		site.Fault = min(site.Fault, health.HeldDown)
 	}
 	w.rankEgress(&choice, recipient, site, packet.class)
 	return choice, true

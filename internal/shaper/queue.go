@@ -5,6 +5,7 @@
 package shaper
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -24,11 +25,11 @@ const (
 	// maxPacketAge discards what a pause has held, because it may have been forbidden since.
 	maxPacketAge = time.Second
 
-	// An entry is its time (8 bytes), its size (2) and its value.
-	entryHeaderSize = 10
+	// An entry is its time (8 bytes), its size (2), its flow (1) and its value.
+	entryHeaderSize = 11
 )
 
-// Queue is a paced FIFO that drops at its tail. It is not safe for concurrent use. The zero value has no rate limit.
+// Queue is a paced FIFO that drops at its tail, but only from flows that hold at least an equal share of it. It is not safe for concurrent use. The zero value has no rate limit.
 type Queue struct {
 	bucket qos.Bucket
 	// shareBucket omits the entries of the line's other senders, and counts its own several times. An entry is also
@@ -39,13 +40,18 @@ type Queue struct {
 	// Entries are appended to back, and read from front at frontOffset. The two swap when front is exhausted.
 	front, back []byte
 	frontOffset int
+	// flowSizes holds the queued bytes by flow hash, and flowCount is the number of those that are not 0.
+	flowSizes [math.MaxUint8 + 1]int32
+	flowCount int
 }
 
 // SetRate sets the rate of the line, in bits per second.
 func (q *Queue) SetRate(rateBps float64) {
 	q.bucket.SetRate(rateBps)
 	q.shareBucket.SetRate(rateBps)
-	q.maxSize = int(min(rateBps/8*queueDuration.Seconds(), maxQueueSize))
+	// No entry of a full queue, the margin of PushEntry included, becomes stale.
+	minSize := min(minQueueSize, rateBps/8*maxPacketAge.Seconds()/2)
+	q.maxSize = int(min(max(rateBps/8*queueDuration.Seconds(), minSize), maxQueueSize))
 }
 
 // RemoveLimit makes all entries due.
@@ -80,12 +86,21 @@ func (q *Queue) IsEmpty() bool { return q.getSize() == 0 }
 
 func (q *Queue) getSize() int { return len(q.front) - q.frontOffset + len(q.back) }
 
-// PushEntry returns the space for a value, which the caller fills before the next call. It returns nil if the queue is full.
-func (q *Queue) PushEntry(now time.Duration, valueSize int) []byte {
-	if q.getSize() >= max(q.maxSize, minQueueSize) {
+// PushEntry returns the space for a value, which the caller fills before the next call. It returns nil if the queue is
+// full for flowHash. Plain tail drop would find it full for every packet of a periodic flow with the wrong phase.
+func (q *Queue) PushEntry(now time.Duration, valueSize int, flowHash uint8) []byte {
+	sizeLimit := cmp.Or(q.maxSize, minQueueSize)
+	if int(q.flowSizes[flowHash])*q.flowCount < sizeLimit {
+		sizeLimit += sizeLimit / 2
+	}
+	if q.getSize() >= sizeLimit {
 		return nil
 	}
-	q.back = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize))
+	if q.flowSizes[flowHash] == 0 {
+		q.flowCount++
+	}
+	q.flowSizes[flowHash] += int32(entryHeaderSize + valueSize)
+	q.back = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize)), flowHash)
 	start := len(q.back)
 	q.back = slices.Grow(q.back, valueSize)[:start+valueSize]
 	return q.back[start:]
@@ -103,6 +118,10 @@ func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
 	entry := q.front[q.frontOffset:]
 	value = entry[entryHeaderSize:][:binary.BigEndian.Uint16(entry[8:])]
 	q.frontOffset += entryHeaderSize + len(value)
+	flowSize := &q.flowSizes[entry[10]]
+	if *flowSize -= int32(entryHeaderSize + len(value)); *flowSize == 0 {
+		q.flowCount--
+	}
 	return value, now-time.Duration(binary.BigEndian.Uint64(entry)) > maxPacketAge
 }
 

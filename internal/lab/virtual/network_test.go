@@ -39,6 +39,8 @@ type network struct {
 	// queues is nil unless capacity is enforced.
 	queues map[queueKey]*linkQueue
 	links  map[linkID]*linkState
+	// lineQueues has an entry for each direction of an uplink that a fault has given a capacity.
+	lineQueues map[lineKey]*linkQueue
 	// isReordering lets jitter change the order of datagrams, which the emulator never does.
 	isReordering atomic.Bool
 	// observe, if set, sees each datagram that is delivered.
@@ -168,6 +170,9 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 	}
 	if n.queues != nil && total == &n.backboneTotal {
 		n.carryThroughQueues(*datagram, queueKey{source.Index, destination.Index, provider}, conditions.CapacityMbps)
+		return false
+	}
+	if total == &n.accessTotal && !n.enqueueOnLine(datagram, source, destination) {
 		return false
 	}
 	if !n.isReordering.Load() {

@@ -55,26 +55,3 @@ func TestCallsLeaveAPathWithSlightBurstyLoss(t *testing.T) {
 		assert.Less(t, leaveTime, stableTime)
 	})
 }
-
-func TestSparseFlowsSurviveTwoKillsOfTheirPoP(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 1, popCount: 4, siteCount: 120}, func(b *backbone) {
-		for _, site := range b.listSitesAt(iad) {
-			b.startFlow(trafficKind{0, 2 * time.Second, 64}, site, sin)
-			b.startFlow(trafficKind{0, 2 * time.Second, 64}, sin, site)
-		}
-		time.Sleep(stableTime)
-		outcomes := observeFlows(b.flows, stableTime, func() {
-			for range 2 {
-				b.pops[iad].stop()
-				time.Sleep(500 * time.Millisecond)
-				b.startPoP(iad)
-				time.Sleep(1500 * time.Millisecond)
-			}
-		})
-		knownbug.ExpectFailure(b.t, "journal/bug-long-gaps.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			worst := outcomes[len(outcomes)-1]
-			assert.LessOrEqual(t, worst.gap, recoveryLimit, worst.flow.String())
-		})
-	})
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -25,7 +26,10 @@ func (n *network) enqueueDatagram(key queueKey, startAt time.Time, datagram *mem
 	if n.queues[key] == nil {
 		n.queues[key] = &linkQueue{}
 	}
-	queue := n.queues[key]
+	return n.queues[key].enqueueDatagram(startAt, datagram, capacityMbps)
+}
+
+func (queue *linkQueue) enqueueDatagram(startAt time.Time, datagram *memnet.Datagram, capacityMbps float64) (endAt time.Time, ok bool) {
 	duration := time.Duration(float64(8000*(len(datagram.Data)+wire.IPv4Overhead)) / capacityMbps)
 	queue.busyTime += duration
 	backlog := max(queue.emptyAt.Sub(startAt), 0)
@@ -34,6 +38,36 @@ func (n *network) enqueueDatagram(key queueKey, startAt time.Time, datagram *mem
 	}
 	queue.emptyAt = startAt.Add(backlog + duration)
 	return queue.emptyAt, true
+}
+
+// lineKey is one direction of a site's uplink.
+type lineKey struct {
+	uplink    underlay.Endpoint
+	isInbound bool
+}
+
+// enqueueOnLine adds the queueing delay of the site's uplink to datagram, and returns false if that queue is full.
+func (n *network) enqueueOnLine(datagram *memnet.Datagram, source, destination underlay.Endpoint) bool {
+	key := lineKey{uplink: source}
+	if destination.Kind == underlay.KindSite {
+		key = lineKey{destination, true}
+	}
+	capacityMbps, inboundMbps := n.state.GetUplinkCapacity(key.uplink)
+	if key.isInbound {
+		capacityMbps = inboundMbps
+	}
+	if capacityMbps == 0 {
+		return true
+	}
+	if n.lineQueues == nil {
+		n.lineQueues = map[lineKey]*linkQueue{}
+	}
+	if n.lineQueues[key] == nil {
+		n.lineQueues[key] = &linkQueue{}
+	}
+	endAt, ok := n.lineQueues[key].enqueueDatagram(time.Now(), datagram, capacityMbps)
+	datagram.Delay += time.Until(endAt)
+	return ok
 }
 
 // carryThroughQueues delivers datagram after the outbound port, the path and the inbound port.

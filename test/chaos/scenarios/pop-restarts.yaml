@@ -23,12 +23,12 @@ events:
   - {at: 60s, for: 7s, action: kill, pop: nrt, disk: empty}
   - {at: 74s, for: 7s, action: pause, pop: busiest_home}
   - {at: 88s, for: 0.5s, action: kill, pop: fra}
-  # A first restart has no hold-down. From the second one on, a sparse flow must lose no further packet.
+  # A sparse flow must not lose consecutive packets in a crash loop.
   - {at: 93s, for: 0.5s, action: kill, pop: fra}
   - {at: 95s, for: 0.5s, action: kill, pop: fra}
   - {at: 97s, for: 0.5s, action: kill, pop: fra}
   - {at: 99s, for: 0.5s, action: kill, pop: fra}
-  # The same loop without an earlier restart. Its first two kills can take consecutive packets of a sparse flow (journal/bug-long-gaps.md).
+  # The same loop without an earlier restart.
   - {at: 112s, for: 0.5s, action: kill, pop: ord}
   - {at: 114s, for: 0.5s, action: kill, pop: ord}
   - {at: 116s, for: 0.5s, action: kill, pop: ord}
