@@ -4,7 +4,7 @@
 
 | Change | Now |
 | --- | --- |
-| Four selected seeds in `TestRandomCapacityCutsWithMembers` | Seeds 0 to 23. All passed twice. |
+| Four selected seeds in `TestRandomCapacityCutsWithMembers` | Seeds 0 to 23. The floor of 65% is [marked](bug-deep-cut-with-many-links.md) for deep cuts and jitter: seed 7 missed it in 6 of 9 runs, and seed 19 in 2. |
 | Sparse flows of `pop-restarts.yaml` stopped before its last crash loop | They run to the end. See [long gaps](bug-long-gaps.md). |
 | Loss on one PoP's paths instead of a provider, in `TestFurtherFaultsOfALastPoPThatWorksOneWay` | Already restored. It passed 15 runs. |
 | Four loss tests lost cases, seeds, PoPs or minutes | Restored, and they pass |

@@ -24,12 +24,14 @@ type capacityCut struct {
 	// declaredMbps is the capacity of bottleneck before faults.
 	declaredMbps float64
 	faults       []string
+	// sharedFloor is the mean utilization that members reach despite a known bug.
+	sharedFloor float64
 }
 
 // newCapacityCut multiplies all capacities by scale.
 func newCapacityCut(seed int64, scale float64) capacityCut {
 	random := rand.New(rand.NewPCG(uint64(seed), 4))
-	cut := capacityCut{declaredMbps: scale * (10 + 14*random.Float64())}
+	cut := capacityCut{declaredMbps: scale * (10 + 14*random.Float64()), sharedFloor: 0.65}
 	cut.options = backboneOptions{
 		seed: seed, popCount: 3 + random.IntN(5), pathMbps: 100, portMbps: cut.declaredMbps,
 		initialFaults: []string{onlyProviderA},
@@ -58,6 +60,7 @@ func newCapacityCut(seed int64, scale float64) capacityCut {
 	condition := [...]string{"clean", "jitter", "slow", "batching"}[seed/3%4]
 	switch condition {
 	case "jitter":
+		cut.sharedFloor = 0.5
 		jitter := fmt.Sprintf("{action: set_paths, from: iad, jitter_ms: %d}", 10+random.IntN(11))
 		if random.IntN(2) == 0 {
 			cut.options.initialFaults = append(cut.options.initialFaults, jitter)
@@ -65,7 +68,7 @@ func newCapacityCut(seed int64, scale float64) capacityCut {
 			cut.faults = append(cut.faults, jitter)
 		}
 	case "slow":
-		capacityMbps = scale * (1 + 2*random.Float64())
+		capacityMbps, cut.sharedFloor = scale*(1+2*random.Float64()), 0.35
 	case "batching":
 		cut.options.host = batchingHost
 	}
@@ -100,6 +103,6 @@ func (cut capacityCut) runTest(t *testing.T) {
 			assert.LessOrEqual(b.t, percents[second], 85.0, "utilization in stable second %d", second)
 		}
 		b.t.Logf("%s: utilization in percent: %.1f", cut.name, percents)
-		b.assertThroughputFloor(meanPercent/100, 0.65, 0.35)
+		b.assertThroughputFloor(meanPercent/100, 0.65, cut.sharedFloor)
 	})
 }
