@@ -17,3 +17,12 @@
 - **Result:** in the testers' scripts, 0.24 to 2.5 s for the ports and 1.2 s for the backup site. Kernel WireGuard is untested.
 - **Tests:** `TestWireGuardLeavesAPortThatOnlySends`, `TestWireGuardLeavesAPortThatOnlyReceivesWithTwoPoPs`, `TestBackupPortHasTheSameIPVersion`,
   `TestBackupSiteTakesOverFromWireGuardSite`, `TestWireGuardSiteBehindAnotherMember`, `TestDrainNamesWireGuardSiteDuringAShortOutage`, and those of `liveness_test.go`.
+
+## Stalls of the router
+
+An independent model tester paused a router for 280 to 500 ms, and found two regressions of the probes.
+
+- Behind a NAT, up to 600 ms of packets were lost, because data followed the third probe to another port. It now follows only if the port is suspect or the tunnel is down.
+- The backup site got the traffic. The router answers its oldest queued probe, which later ones have invalidated, and the next probe came too late. Any response now restarts the round.
+
+The tests are `TestDataFollowsAProbeOnlyAfterAFailure` and `TestLateResponseOfAStalledRouterRestartsTheRound`.

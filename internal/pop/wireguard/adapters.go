@@ -97,7 +97,7 @@ func (b *sharedBind) Close() error {
 	return nil
 }
 
-// Send uses only the probed port while there is one. A datagram from the previous port would move the
+// Send moves data to a probed port once the previous one has probably failed. A datagram from the previous port would move the
 // router back before it responds.
 func (b *sharedBind) Send(datagrams [][]byte, destination conn.Endpoint) error {
 	router, host := destination.(*endpoint), b.tunnel.server.host
@@ -108,8 +108,8 @@ func (b *sharedBind) Send(datagrams [][]byte, destination conn.Endpoint) error {
 			continue // The handshake is repeated with another random index.
 		}
 		address := mesh.Address{Remote: router.AddrPort, LocalIndex: router.localIndex}
-		if probedPort := b.tunnel.probedPort.Load(); probedPort != nil && data[0] != device.MessageResponseType {
-			address.LocalIndex = *probedPort
+		if probed := b.tunnel.probedPort.Load(); probed != nil && (data[0] == device.MessageInitiationType || probed.carriesData && !isHandshake) {
+			address.LocalIndex = probed.localIndex
 		}
 		host.SendDatagram(data, address)
 	}

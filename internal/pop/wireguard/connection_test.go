@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.zx2c4.com/wireguard/device"
+
+	"vasterline.dev/vasterline/internal/mesh"
 )
 
 type recordingSite struct{ events []string }
@@ -23,4 +26,23 @@ func TestConnectionIsReportedOnceBeforeFirstPacket(t *testing.T) {
 		require.NoError(t, err)
 	}
 	assert.Equal(t, []string{"connected", "first", "second"}, site.events)
+}
+
+type recordingHost struct {
+	Host
+	localIndexes []int
+}
+
+func (h *recordingHost) SendDatagram(_ []byte, address mesh.Address) {
+	h.localIndexes = append(h.localIndexes, address.LocalIndex)
+}
+
+func TestDataFollowsAProbeOnlyAfterAFailure(t *testing.T) {
+	for carriesData, expected := range map[bool][]int{false: {0}, true: {1}} {
+		host := &recordingHost{}
+		bind := sharedBind{tunnel: &Tunnel{server: &Server{host: host}}}
+		bind.tunnel.probedPort.Store(&probedPort{1, carriesData})
+		require.NoError(t, bind.Send([][]byte{{device.MessageTransportType}}, newEndpoint(mesh.Address{})))
+		assert.Equal(t, expected, host.localIndexes)
+	}
 }

@@ -29,7 +29,9 @@ type observation struct {
 	// isHeard means any authentic datagram, and isAnswered the completion of a handshake that the PoP initiated.
 	isHeard, isAnswered      bool
 	isPortSuspect, hasBackup bool
-	roundTrip                time.Duration
+	// hasResponse includes a response that a later probe has invalidated, as after a stall of the router.
+	hasResponse bool
+	roundTrip   time.Duration
 }
 
 // liveness decides when to probe a router, and whether it is reachable. A round of probes starts with an
@@ -57,6 +59,9 @@ func (l *liveness) update(now time.Time, seen observation) (isProbeDue bool) {
 		if l.answersProbes, l.probeCount = true, 0; seen.isPortSuspect {
 			l.portVerifiedAt = now
 		}
+	}
+	if seen.hasResponse && l.isUp {
+		l.probeCount = 0
 	}
 	silence := now.Sub(l.heardAt)
 	isSilent := silence > probeDelay || seen.hasBackup && silence > ownerProbeDelay

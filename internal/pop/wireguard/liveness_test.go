@@ -85,3 +85,14 @@ func TestProbesCycleThroughThePorts(t *testing.T) {
 		assert.Equal(t, expected, actual)
 	}
 }
+
+// After a stall, a router answers only its oldest queued probe, which the later ones have invalidated.
+func TestLateResponseOfAStalledRouterRestartsTheRound(t *testing.T) {
+	router := newConnectedRouter(observation{hasBackup: true})
+	router.isUnreachable = true
+	router.runUntilDown(800 * time.Millisecond)
+	router.now, router.seen.roundTrip = router.now.Add(livenessInterval), 600*time.Millisecond
+	assert.True(t, router.update(router.now, observation{hasBackup: true, hasResponse: true, roundTrip: router.seen.roundTrip}), "a probe is due")
+	router.isUnreachable, router.respondsAt = false, router.now
+	assert.Equal(t, time.Minute, router.runUntilDown(time.Minute))
+}

@@ -22,9 +22,10 @@ const maxRoundTrip = time.Second
 
 // roundTripMeter also measures with a response that a later probe has invalidated. It is safe for concurrent use.
 type roundTripMeter struct {
-	mutex     sync.Mutex
-	probes    []sessionIndex // oldest first
-	roundTrip time.Duration
+	mutex       sync.Mutex
+	probes      []sessionIndex // oldest first
+	roundTrip   time.Duration
+	hasResponse bool
 }
 
 func (m *roundTripMeter) recordProbe(index uint32) {
@@ -37,14 +38,24 @@ func (m *roundTripMeter) recordResponse(index uint32) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if found := slices.IndexFunc(m.probes, func(probe sessionIndex) bool { return probe.value == index }); found >= 0 {
-		m.roundTrip, m.probes = min(time.Since(m.probes[found].createdAt), maxRoundTrip), m.probes[found+1:]
+		// Responses to the later probes would each cause a new one, and so invalidate every answer.
+		m.roundTrip, m.probes, m.hasResponse = min(time.Since(m.probes[found].createdAt), maxRoundTrip), nil, true
 	}
 }
 
-func (m *roundTripMeter) getRoundTrip() time.Duration {
+// takeMeasurement also reports whether a response has arrived since the previous call.
+func (m *roundTripMeter) takeMeasurement() (roundTrip time.Duration, hasResponse bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.roundTrip
+	hasResponse, m.hasResponse = m.hasResponse, false
+	return m.roundTrip, hasResponse
+}
+
+// probedPort is a port other than the router's current one.
+type probedPort struct {
+	localIndex int
+	// carriesData is false while the router may only be stalled, because its NAT may drop what that port sends.
+	carriesData bool
 }
 
 // peerState holds the device's counters as text. It is the zero value before the first complete handshake,
@@ -77,6 +88,7 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 			return
 		case <-ticks:
 		}
+		roundTrip, hasResponse := t.roundTrips.takeMeasurement()
 		current := t.readPeerState()
 		if current.endpoint != previous.endpoint {
 			remote, _ := netip.ParseAddrPort(current.endpoint) // The device has formatted it.
@@ -84,7 +96,7 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 		}
 		t.checkRouter(&status, observation{
 			isHeard: current.receivedBytes != previous.receivedBytes, isAnswered: current.handshakeTime != previous.handshakeTime && t.isInitiator.Load(),
-			isPortSuspect: t.server.host.IsPortSuspect(t.GetLocalIndex()), hasBackup: t.site.HasBackup(), roundTrip: t.roundTrips.getRoundTrip(),
+			isPortSuspect: t.server.host.IsPortSuspect(t.GetLocalIndex()), hasBackup: t.site.HasBackup(), roundTrip: roundTrip, hasResponse: hasResponse,
 		})
 		previous = current
 	}
@@ -108,7 +120,7 @@ func (t *Tunnel) checkRouter(status *liveness, seen observation) {
 	}
 	if isProbeDue {
 		if localIndex, ok := status.selectBackupPort(seen.isPortSuspect, t.server.host.ListBackupPorts(t.GetLocalIndex())); ok {
-			t.probedPort.Store(&localIndex)
+			t.probedPort.Store(&probedPort{localIndex, seen.isPortSuspect || !status.isUp})
 		}
 		t.sendProbe()
 	}

@@ -63,8 +63,8 @@ type Tunnel struct {
 	// localIndex is the port that the router used, as of the last datagram sent to it.
 	localIndex    atomic.Int32
 	remoteAddress atomic.Pointer[netip.AddrPort]
-	// probedPort is nil, or the index of the port that datagrams leave from while a probe tests it.
-	probedPort                       atomic.Pointer[int]
+	// probedPort is nil unless a probe tests another port.
+	probedPort                       atomic.Pointer[probedPort]
 	initiatedAt, connectedAt, lostAt atomic.Pointer[time.Time]
 	// isInitiator means that the router's last handshake message was a response.
 	isInitiator atomic.Bool
