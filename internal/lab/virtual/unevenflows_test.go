@@ -111,16 +111,21 @@ func TestPolicyChangeToBulkLosesNothing(t *testing.T) {
 func TestLossTestsFitTheReceiversPort(t *testing.T) {
 	t.Parallel()
 	const runCount = 6
-	var meanUtilization float64
+	var meanUtilization, maxUtilization float64
 	for range runCount {
 		runBackbone(t, backboneOptions{seed: 3, popCount: 3, pathMbps: 20, portMbps: 4, initialFaults: singleProvider}, func(b *backbone) {
 			calls := b.startFlows(voice, 3, iad, lhr)
 			b.startFlows(voice, 20, sin, lhr)
 			time.Sleep(stableTime)
 			b.degradePaths(calls[0], onePath+"loss_percent: 1.8")
-			meanUtilization += b.network.measureUtilizations()[queueKey{anyPoP, lhr, 0}] / runCount
+			var utilizations []float64
+			for range 8 {
+				utilizations = append(utilizations, b.network.measureUtilizations()[queueKey{anyPoP, lhr, 0}])
+			}
+			meanUtilization, maxUtilization = meanUtilization+utilizations[0]/runCount, max(maxUtilization, slices.Max(utilizations))
 		})
 	}
 	t.Logf("mean utilization %.3f", meanUtilization)
 	assert.Less(t, meanUtilization, 0.87)
+	knownbug.ExpectFailure(t, "journal/bug-loss-test-overflows-port.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Less(t, maxUtilization, 0.87) })
 }
