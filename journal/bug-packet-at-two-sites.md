@@ -16,14 +16,19 @@
 | Pin every flow | A running call would keep an outdated pin until its next hedge, when no PoP can correct it. |
 | Let either machine hint the pin | Tried. In a split, the packets then alternated between the two sites. |
 
-- **Cost:** a change of the destination site drops such packets for one round trip to the PoP. While a backup site is in use, so does each
-  address that has had no such packet for a minute.
+- **Cost:** a change of the destination site drops such packets for one round trip to the PoP. While a backup site is in use, so does a
+  hedge for an address that has had no expedited packet for a minute.
 - **Limits:** the source's edge and PoPs must run 0.3.0. Pin 0 relies on both machines having a move within 5 s of each other, and on neither restarting
   between the two.
 - **Tests:** `TestNoPacketReachesBothOwnersOfAMovedPrefix`, `TestNoPacketReachesBothAnOwnerAndItsBackupSite`,
   `TestCopiesThroughTwoMembersFollowABackupSite`, `TestASecondDeliveryToAnySiteIsADuplicate`.
 
-## A regression
+## Regressions
+
+An independent model tester found that behind a PoP with members, the first trading packet to each address of a backup site was lost, and again
+after the owner's return. The edge learned a pin only from a dropped packet. In a tenant with backup sites, it now uses a second member only for
+an address that the PoP has confirmed: within 2 s if the address has a backup, and otherwise within an hour. Other packets take two providers
+to one member, so they are lost if that member dies just then (`TestSparseTwoCopyFlowsLoseNothingLongAfterABackupSiteChanged`).
 
 An independent model tester found that removing a summary prefix cost every trading flow to a nested site a round trip of packets. The PoP
 demanded a pin under any reassigned prefix. It now ignores those that are shorter than the address's longest match, and records a new prefix

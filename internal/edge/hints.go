@@ -12,9 +12,10 @@ import (
 const (
 	// maxHintCount bounds each map of a treatmentTable to a few MiB.
 	maxHintCount = 1 << 16
-	// After pinRenewalAge, a packet asks for its pin again. pinLifetime ends the pin of a destination without
-	// traffic, whose next packet it might cost.
-	pinRenewalAge, pinLifetime = 10 * time.Second, time.Minute
+	// After its renewal age, a packet asks for its pin again. After twice that, the pin is only a guess.
+	pinRenewalAge, lastingPinRenewalAge = time.Second, 30 * time.Minute
+	// pinLifetime ends that guess.
+	pinLifetime = time.Minute
 	// duplicationLifetime ends a guess that a change of policy has outdated.
 	duplicationLifetime = time.Hour
 )
@@ -22,8 +23,9 @@ const (
 // treatmentTable caches the PoP's hints for flows that are expedited or duplicated. A wrong or
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
-	// duplicatedCodePoints is wire.AccessStatus.DuplicatedCodePoints.
+	// These are from the wire.AccessStatus.
 	duplicatedCodePoints atomic.Uint64
+	hasBackupSites       atomic.Bool
 
 	mutex         sync.RWMutex
 	byFlow        map[wire.HintedFlow]cachedHint
@@ -37,12 +39,19 @@ type cachedHint struct {
 }
 
 type destinationHint struct {
-	pin                       wire.Pin
-	pinnedAt, duplicatedUntil time.Duration
+	pin                                   wire.Pin
+	pinnedAt, renewalAge, duplicatedUntil time.Duration
+}
+
+// pinState is what the edge knows of the destination site of one packet.
+type pinState struct {
+	pin wire.Pin
+	// isRecent means that the pin needs no renewal. Without isReliable, both members might drop their copy for it.
+	isRecent, isReliable bool
 }
 
 // findHint needs the read lock. A flow without a hint is duplicated if it may belong to a class with two copies.
-func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ippacket.Flow) (hint cachedHint, pin wire.Pin) {
+func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ippacket.Flow) (hint cachedHint, state pinState) {
 	var destination destinationHint
 	if len(t.byDestination) > 0 {
 		destination = t.byDestination[wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}]
@@ -51,12 +60,12 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 	if !isKnown && (now < destination.duplicatedUntil || wire.CodePointSet(t.duplicatedCodePoints.Load()).Contains(flow.DSCP)) {
 		hint.treatment = wire.TreatmentDuplicated
 	}
-	if age := now - destination.pinnedAt; destination.pin != 0 && age < pinLifetime {
-		if pin = destination.pin; age < pinRenewalAge {
-			hint.treatment |= wire.TreatmentPinned
-		}
+	age := now - destination.pinnedAt
+	if age < pinLifetime {
+		state.pin = destination.pin
 	}
-	return hint, pin
+	state.isRecent, state.isReliable = age < destination.renewalAge, age < 2*destination.renewalAge || !t.hasBackupSites.Load()
+	return hint, state
 }
 
 func (t *treatmentTable) applyHint(hint wire.FlowHint) {
@@ -76,12 +85,14 @@ func (t *treatmentTable) applyDestinationHint(now time.Duration, hint wire.Desti
 	}
 	entry := t.byDestination[hint.HintedDestination]
 	if hint.HasPin {
-		entry.pin, entry.pinnedAt = hint.Pin, now
+		if entry.pin, entry.pinnedAt, entry.renewalAge = hint.Pin, now, pinRenewalAge; hint.IsLasting {
+			entry.renewalAge = lastingPinRenewalAge
+		}
 	}
 	if hint.IsDuplicated {
 		entry.duplicatedUntil = now + duplicationLifetime
 	}
-	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && now >= entry.duplicatedUntil {
+	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && now >= entry.duplicatedUntil && !t.hasBackupSites.Load() {
 		delete(t.byDestination, hint.HintedDestination)
 	}
 }

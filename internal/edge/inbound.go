@@ -54,6 +54,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 			sender.isReady.Store(status.IsReady)
 			if sender.supportsPins.Store(status.SupportsPins); status.SupportsPins {
 				r.node.treatments.duplicatedCodePoints.Store(uint64(status.DuplicatedCodePoints))
+				r.node.treatments.hasBackupSites.Store(status.HasBackupSites)
 			}
 			if !sender.isSplit.Swap(status.IsSplit) && status.IsSplit {
 				r.node.treatments.invalidateHints()

@@ -16,9 +16,11 @@ import (
 // sender moves packets from one TUN queue to the active PoP.
 type sender struct {
 	*mesh.Worker
-	node    *Node
-	queue   tun.Queue
-	flow    ippacket.Flow
+	node  *Node
+	queue tun.Queue
+	flow  ippacket.Flow
+	// pin belongs to flow.
+	pin     pinState
 	batches [pipeline.MaxGoroutines][][]byte
 }
 
@@ -73,8 +75,9 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 	}
 	s.node.lan.recordPacket(s.Now(), s.flow.Source)
 	s.correctICMPSource(packet)
-	hint, pin := s.node.treatments.findHint(s.Now(), s.node.site, &s.flow)
-	s.sendCopies(active, hint, pin, wire.Packet{Data: packet})
+	var hint cachedHint
+	hint, s.pin = s.node.treatments.findHint(s.Now(), s.node.site, &s.flow)
+	s.sendCopies(active, hint, wire.Packet{Data: packet})
 	return drop.None
 }
 

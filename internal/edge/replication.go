@@ -7,52 +7,57 @@ import (
 
 // sendCopies sends packet to the active PoP. While that is unresponsive or asks for it, an expedited
 // packet is hedged with a second copy to the standby PoP, and any other packet goes there instead.
-func (s *sender) sendCopies(active *popLink, hint cachedHint, pin wire.Pin, packet wire.Packet) {
+func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet) {
 	// In a split, either PoP may be the only one that reaches the destination.
 	treatment, needsBothPoPs := hint.treatment, !hint.isCurrent && hint.treatment&wire.StandbyTreatments == 0 && active.isSplit.Load()
 	var standby *popLink
 	if needsBothPoPs || treatment&wire.StandbyTreatments != 0 || active.peers.IsUnresponsive() {
-		standby = s.node.findWorkingStandby(active)
+		if standby = s.node.findWorkingStandby(active); standby == nil {
+			treatment |= wire.TreatmentFallback
+		}
 	}
 	secondMember := s.node.secondMember.Load()
 	switch {
 	case active.getPeer().Selection().State() == health.Down:
 		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
 		if other := s.node.standby.Load(); other != nil && other != active {
-			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, pin, &packet)
+			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
 		}
 	case standby != nil && treatment&wire.TreatmentExclusive == wire.TreatmentExclusive && active.supportsPins.Load() && !standby.peers.IsUnresponsive():
 		s.sendCopy(standby, treatment&^wire.StandbyTreatments|wire.TreatmentFallback, packet)
 		treatment |= wire.TreatmentSecondCopy
 	case standby != nil && treatment&wire.TreatmentDiverted != 0:
-		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments, pin, &packet)
+		s.sendDivergentCopy(standby, treatment&^wire.StandbyTreatments|wire.TreatmentFallback, &packet)
 		treatment |= wire.TreatmentSecondCopy
 	case standby != nil && needsBothPoPs:
 		treatment |= wire.TreatmentHedged // The active PoP answers that with a hint.
-		s.sendDivergentCopy(standby, treatment|wire.TreatmentSecondCopy, pin, &packet)
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentSecondCopy, &packet)
 	case standby != nil && treatment&wire.TreatmentExpedited != 0:
-		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, pin, &packet)
+		s.sendDivergentCopy(standby, treatment|wire.TreatmentHedged|wire.TreatmentSecondCopy, &packet)
 		s.CountHedgedPacket()
 	case standby != nil && standby.isReady.Load():
 		active = standby
-	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0:
-		s.sendDivergentCopy(secondMember, treatment|wire.TreatmentSecondCopy, pin, &packet)
+	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0 && s.pin.isReliable:
+		s.sendDivergentCopy(secondMember, treatment&^wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
 	}
 	s.sendCopy(active, treatment, packet)
 }
 
 func (s *sender) sendCopy(recipient *popLink, treatment wire.Treatment, packet wire.Packet) {
-	if recipient.supportsPins.Load() {
+	switch {
+	case !recipient.supportsPins.Load(): // It would answer an unknown flag with a hint.
+		treatment &^= wire.TreatmentFallback
+	case s.pin.isRecent && (s.pin.pin != 0 || packet.Tag.IsDivergent):
+		treatment |= wire.TreatmentSupportsPins | wire.TreatmentPinned
+	default:
 		treatment |= wire.TreatmentSupportsPins
-	} else {
-		treatment &^= wire.TreatmentPinned
 	}
 	s.SendOnUplinks(&recipient.peers, treatment, packet)
 }
 
-func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, pin wire.Pin, packet *wire.Packet) {
+func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) {
 	s.TagPacket(packet)
-	packet.Tag = packet.Tag.AddPin(pin)
+	packet.Tag = packet.Tag.AddPin(s.pin.pin)
 	packet.Tag.IsDivergent = true
 	s.sendCopy(recipient, treatment, *packet)
 }

@@ -90,6 +90,25 @@ func (w *worker) selectBackupSite(packet *classifiedPacket, flow *ippacket.Flow,
 	return failed, hasEgress
 }
 
+// selectDestination completes the results of selectEgress with the backup site and selectStandbyTreatment. In a split, the
+// source's other PoP may reach the owner, so that one decides, and pins the backup site if it does not.
+func (w *worker) selectDestination(source *attachedSite, packet *classifiedPacket, received wire.Treatment) (_ egressChoice, hasEgress bool, _ wire.Treatment) {
+	egress, ok := w.selectFlowEgress(packet)
+	treatment, owner := w.selectStandbyTreatment(source, egress, packet), packet.destination
+	if !egress.hasFailed() {
+		return egress, ok, treatment
+	}
+	backup, hasBackup := w.selectBackupSite(packet, &w.flow, egress, ok)
+	switch {
+	case treatment != wire.TreatmentDiverted || received&wire.TreatmentSupportsPins == 0:
+		return backup, hasBackup, w.selectStandbyTreatment(source, backup, packet)
+	case received&wire.TreatmentFallback != 0 || packet.Tag.IsDivergent && packet.Tag.GetPin() == wire.NewPin(packet.destination.ID):
+		return backup, hasBackup, treatment
+	}
+	packet.destination = owner
+	return egress, ok, treatment
+}
+
 // isBackupSite reports whether site may get w.flow instead of its owner. Only the ingress knows whether it should.
 func (w *worker) isBackupSite(source, site wire.SiteID) bool {
 	backup := w.config.policy.FindBackup(source, &w.flow)

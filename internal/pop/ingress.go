@@ -106,11 +106,8 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	if received&wire.TreatmentSecondCopy != 0 {
 		w.markSecondCopy(source, packet, received)
 	}
-	egress, ok := w.selectFlowEgress(packet)
-	if egress.hasFailed() {
-		egress, ok = w.selectBackupSite(packet, &w.flow, egress, ok)
-	}
-	treatment |= w.selectStandbyTreatment(source, egress, packet)
+	egress, ok, standbyTreatment := w.selectDestination(source, packet, received)
+	treatment |= standbyTreatment
 	if egress.allowsSpill(packet) {
 		spilled := w.spillPacket(source, egress, packet, received)
 		if spilled.isDiverted {
@@ -118,7 +115,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 		}
 		egress, treatment = spilled.egress, treatment|spilled.treatment
 	}
-	if needsExclusiveDiversion(packet, egress, received, treatment) {
+	if w.needsExclusiveDiversion(packet, egress, received, treatment) {
 		treatment |= wire.TreatmentExclusive
 	}
 	w.correctTreatment(source, packet, received, treatment)

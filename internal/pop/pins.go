@@ -83,8 +83,16 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 	}
 	pin := packet.Tag.GetPin()
 	isAllowed = !packet.Tag.IsDivergent || pin == hint.Pin || pin == wire.NewPin(destination.ID)
-	// The machine with copy 0 decides. If it reaches neither site, it diverts the flow, and the other gets copy 0.
-	hint.HasPin = packet.copyNumber == 0 && !egress.hasFailed() && (!isAllowed || (hint.Pin != 0) != (received&wire.TreatmentPinned != 0))
+	var hasAuthority bool
+	hint.Pin, hasAuthority = w.selectHintedPin(packet, egress, hint.Pin, received, expected)
+	// With backup sites, an edge uses a second member only for a destination that this one has confirmed.
+	needsConfirmation := expected&wire.TreatmentDuplicated != 0 && w.node.siblings.members.GetView().Eligible.Len() > 1 && w.config.policy.HasBackupSites(destination.Tenant)
+	if isPinned := received&wire.TreatmentPinned != 0; packet.Tag.IsDivergent {
+		hint.HasPin = hasAuthority && (pin != hint.Pin || !isPinned && (hint.Pin != 0 || needsConfirmation))
+	} else {
+		hint.HasPin = hasAuthority && (needsConfirmation || isPinned != (hint.Pin != 0))
+	}
+	hint.IsLasting = hint.HasPin && hint.Pin == 0 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
 	hint.IsDuplicated = expected&wire.TreatmentDuplicated != 0 && expected&^received != 0 &&
 		!w.config.policy.GetDuplicatedCodePoints(destination.Tenant).Contains(w.flow.DSCP)
 	if (hint.HasPin || hint.IsDuplicated) && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
@@ -94,4 +102,19 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 		}
 	}
 	return isAllowed
+}
+
+// selectHintedPin takes the pin for packet's destination. The machine with copy 0 has the authority to hint it, unless
+// it diverts the flow, which gives the other one copy 0.
+func (w *worker) selectHintedPin(packet *classifiedPacket, egress egressChoice, pin wire.Pin, received, expected wire.Treatment) (_ wire.Pin, hasAuthority bool) {
+	cannotDivert := received&wire.TreatmentFallback != 0
+	if packet.copyNumber != 0 || !cannotDivert && expected&wire.TreatmentDiverted != 0 {
+		return pin, false
+	}
+	if egress.hasFailed() && cannotDivert && packet.Tag.IsDivergent {
+		if backup := w.config.policy.FindBackup(packet.source, &w.flow); backup != nil { // The machine with the other copy may reach it.
+			return wire.NewPin(backup.ID), true
+		}
+	}
+	return pin, !egress.hasFailed()
 }

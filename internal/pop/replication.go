@@ -92,9 +92,13 @@ func (p *classifiedPacket) hasThirdCopy() bool { return p.secondCopyCount > 1 &&
 
 // needsExclusiveDiversion reports whether a diverted flow should not be divergent. Only one of its copies arrives,
 // which an edge in quarantine drops. In a split, the active PoP's copy may still get through one way, so that needs
-// a destination with two edges, whose quarantine can last.
-func needsExclusiveDiversion(packet *classifiedPacket, egress egressChoice, received, expected wire.Treatment) bool {
-	return expected&wire.TreatmentDiverted != 0 && received&wire.TreatmentSupportsPins != 0 && (egress.isWorking() || packet.destination.CountEdges() > 1)
+// a destination with two edges, whose quarantine can last, and no backup site, which only the active PoP may reach.
+func (w *worker) needsExclusiveDiversion(packet *classifiedPacket, egress egressChoice, received, expected wire.Treatment) bool {
+	if expected&wire.TreatmentDiverted == 0 || received&wire.TreatmentSupportsPins == 0 {
+		return false
+	}
+	isSpill := egress.isWorking() && packet.destination.ID == packet.entry.destination.ID
+	return isSpill || packet.destination.CountEdges() > 1 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
 }
 
 // sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show.

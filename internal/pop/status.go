@@ -40,6 +40,7 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 		return status
 	}
 	status.IsSplit, status.SupportsPins = w.hasLastingSplit(site), true
+	status.HasBackupSites = w.config.policy.HasBackupSites(site.Tenant)
 	status.DuplicatedCodePoints = w.config.policy.GetDuplicatedCodePoints(site.Tenant)
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)

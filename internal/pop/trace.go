@@ -103,11 +103,11 @@ func (w *worker) getIngressRole(site *attachedSite, self *popEntry) controlv1.Tr
 
 func (w *worker) planTraceRoutes(t *trace, flow *ippacket.Flow, packet *classifiedPacket) {
 	egress, ok := w.selectEgress(packet)
-	if egress.hasFailed() {
-		egress, ok = w.selectBackupSite(packet, flow, egress, ok)
-	}
 	if source := w.node.sites.find(packet.source); source != nil && w.selectStandbyTreatment(source, egress, packet) == wire.TreatmentDiverted {
 		t.role = min(t.role, controlv1.TraceResult_AVOIDED)
+	}
+	if egress.hasFailed() {
+		egress, ok = w.selectBackupSite(packet, flow, egress, ok)
 	}
 	if name := packet.destination.Name; name != t.DestinationSite {
 		t.UnreachableSite, t.DestinationSite = t.DestinationSite, name

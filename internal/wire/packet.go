@@ -89,10 +89,10 @@ const (
 	TreatmentDiverted
 	// TreatmentSecondCopy marks the second of two divergent copies, from an edge or to it.
 	TreatmentSecondCopy
-	// TreatmentFallback marks a packet that the standby PoP must not divert back: the second copy while no PoP
-	// answers the edge, or the first of TreatmentExclusive.
+	// TreatmentFallback marks a packet that its recipient cannot divert: the first copy of a diverted one, the second
+	// while no PoP answers the edge, or the only one of an edge that needs its standby PoP and has none.
 	TreatmentFallback
-	// TreatmentPinned means that the edge has a recent Pin other than 0 for the packet's destination.
+	// TreatmentPinned means that the edge has a recent Pin for the destination, other than 0 unless the packet is divergent.
 	TreatmentPinned
 	// TreatmentSupportsPins means that a divergent tag has a Pin, and that the edge knows TreatmentExclusive.
 	TreatmentSupportsPins

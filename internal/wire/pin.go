@@ -36,6 +36,8 @@ type DestinationHint struct {
 	// Pin is valid with HasPin.
 	Pin    Pin
 	HasPin bool
+	// IsLasting means that only a change of the configuration can outdate Pin.
+	IsLasting bool
 	// IsDuplicated means that some flow to the destination has two copies.
 	IsDuplicated bool
 }

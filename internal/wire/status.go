@@ -36,10 +36,12 @@ type AccessStatus struct {
 	SupportsPins bool
 	// DuplicatedCodePoints lets the edge duplicate the packets of a flow that has no hint yet.
 	DuplicatedCodePoints CodePointSet
+	// HasBackupSites means that an address of the tenant can need another Pin at any time.
+	HasBackupSites bool
 }
 
-// accessIsSplit is among the flags of the MemberStatus.
-const accessIsSplit = 1 << 7
+// These are among the flags of the MemberStatus.
+const accessIsSplit, accessHasBackupSites = 1 << 7, 1 << 6
 
 // SelectDigest returns the digest of the assignment with or without the tenant's routes.
 func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
@@ -53,6 +55,9 @@ func (s AccessStatus) SelectDigest(withRoutes bool) uint64 {
 func (s AccessStatus) Append(buffer []byte) []byte {
 	flagsOffset := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(s.append(buffer), s.SiteDigest)
+	if s.HasBackupSites {
+		buffer[flagsOffset] |= accessHasBackupSites
+	}
 	if s.IsSplit {
 		buffer[flagsOffset] |= accessIsSplit
 	}
@@ -74,6 +79,8 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 		RoutesDigest: binary.BigEndian.Uint64(value[memberStatusSize+8:]),
 		Edges:        parseEdgeView(value[memberStatusSize+16:]),
 		IsSplit:      value[0]&accessIsSplit != 0,
+
+		HasBackupSites: value[0]&accessHasBackupSites != 0,
 	}
 	if status.SupportsPins = len(value) >= accessStatusSize+8; status.SupportsPins {
 		status.DuplicatedCodePoints = CodePointSet(binary.BigEndian.Uint64(value[accessStatusSize:]))

@@ -3,6 +3,7 @@ package virtual
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,5 +145,55 @@ func TestNoPacketReachesBothAFormerSummaryAndANewPrefix(t *testing.T) {
 			}
 		})
 		b.assertSingleRecipients(b.recordRecipients(voice, 4*time.Second, false), iad, 50)
+	})
+}
+
+// The source's active PoP reaches only the backup site, and its standby only the owner.
+func TestSplitSendsNothingToTheBackupSiteOfAReachableOwner(t *testing.T) {
+	for _, kind := range []trafficKind{voice, trading, large} {
+		t.Run(fmt.Sprint("DSCP ", kind.dscp), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 198, popCount: 4}, func(b *backbone) {
+				b.assignSitePoPs([][]int{{iad}, {lhr, sjc}, {sin}})
+				b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+				b.putObjects(v1.NewObject(b.sites[sin].object))
+				check := func(site int, hasNewFlows bool) {
+					recipients := b.recordRecipients(kind, 2*recoveryLimit, hasNewFlows)
+					b.assertSingleRecipients(recipients, site, len(recipients)/2)
+					assert.False(b.t, site == iad && hasNewFlows && slices.Contains(slices.Concat(recipients...), sin), "a new flow reached the backup site")
+				}
+				b.network.applyFault("{action: set_paths, from: [iad, sjc], to: [lhr, sin], down: true}")
+				check(iad, false)
+				check(iad, true)
+				b.sites[iad].stop()
+				check(sin, false)
+				b.startEdge(iad)
+				check(iad, false)
+				b.pops[sjc].stop()
+				check(sin, false)
+				check(sin, true)
+			})
+		})
+	}
+}
+
+func TestSparseTwoCopyFlowsLoseNothingLongAfterABackupSiteChanged(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 199, popCount: 4, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+		b.putObjects(v1.NewObject(b.sites[sin].object))
+		b.sites[iad].stop()
+		b.recordRecipients(large, stableTime, false)
+		b.assertSingleRecipients(b.recordRecipients(trading, time.Second, false), sin, 100)
+		b.startEdge(iad)
+		time.Sleep(stableTime)
+		b.assertSingleRecipients(b.recordRecipients(trading, time.Second, false), iad, 100)
+
+		flows := []*flow{b.startFlow(trading, lhr, iad), b.startFlow(trading, lhr, sjc)}
+		for _, process := range b.members[lhr] {
+			time.Sleep(2 * stableTime)
+			b.assertNoLoss(observeFlows(flows, time.Second, process.stop))
+			b.startMember(process)
+		}
 	})
 }
