@@ -19,3 +19,6 @@ decreases would let one fast clock expire all tokens for good.
 **Open.** The median is wrong if most clocks are, as in a cluster of one. That replica cannot tell a clock that is 49 h ahead from a stop of 49 h, after
 which it must expire tokens. A PoP's clock is no witness, because no PoP may invalidate tokens. `TestFastClockPrunesNoValidToken` and
 `TestSlowClockAcceptsNoExpiredToken` show it.
+
+An independent model tester showed the price of failing closed: with one replica down and one clock two days ahead, a restarted replica with the
+correct clock refuses new tokens. Two samples cannot show which clock is wrong, and trusting the earlier one would accept expired tokens.

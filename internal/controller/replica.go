@@ -150,9 +150,17 @@ func (r *Replica) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// IsReady reports whether the replica can serve reads and writes and, if it leads, computes routes.
+// IsReady reports whether the replica can serve reads and writes and, if it leads, computes routes. Until
+// its addresses are registered, only the memory of its peers has them, which their restarts would lose.
 func (r *Replica) IsReady() bool {
-	return r.store.Status().IsServing() && !r.Monitor.IsPlannerStalled()
+	return r.store.Status().IsServing() && !r.Monitor.IsPlannerStalled() && !r.hasUnregisteredAddresses()
+}
+
+func (r *Replica) hasUnregisteredAddresses() bool {
+	self := newMember(r.options.Config, r.options.Credentials.Identity().NodeID)
+	return slices.ContainsFunc(r.store.Members(), func(member store.Member) bool {
+		return member.ID == self.ID && !slices.Equal(member.Addresses, self.Addresses)
+	})
 }
 
 // runLeader runs for one period of leadership.
@@ -200,11 +208,15 @@ func (r *Replica) runPlanner(ctx context.Context, leadership store.Leadership) {
 // its configuration file, until ctx ends.
 func (r *Replica) maintainRegistration(ctx context.Context) {
 	self := newMember(r.options.Config, r.options.Credentials.Identity().NodeID)
-	for ticks := time.Tick(registrationInterval); ; {
+	for ticks, readinessTicks := time.Tick(registrationInterval), time.Tick(registrationInterval/10); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		case <-readinessTicks:
+			if !r.store.Status().IsServing() || !r.hasUnregisteredAddresses() {
+				continue
+			}
 		}
 		err := r.renewCertificate()
 		for _, member := range r.store.Members() {
