@@ -11,7 +11,8 @@ and by a burst of up to 8 datagrams. All links take that burst together when the
 | --- | --- |
 | The receiver divides a fifth of its limit among the links for slow flows | 2 of 3 |
 | A reduced inbound port leaves about a datagram a second per loaded link | 4 of 9 |
-| A policer under 480 kbit/s holds as little as a quarter of the burst | 0 of 15, at most 77% |
+| A policer under 480 kbit/s holds as little as a quarter of the burst | 1 of 17, at 92% |
+| Idle links divide the spare rate among them, instead of getting an eighth each | 0 of 30, at most 67% |
 
 **Cost.** That port carries about 50% instead of 65%. With up to 6 links, the margin of a deep cut is as before.
 
@@ -21,8 +22,11 @@ and by a burst of up to 8 datagrams. All links take that burst together when the
 
 | Case | Floor | Measured |
 | --- | --- | --- |
-| Mean after a cut of a shared link | 65% | From 49%, mostly with under 6 Mbit/s left. Shares and rate grants take seconds to follow flows that move. |
+| Mean after a cut of a shared link | 65% | From 46%, mostly with under 6 Mbit/s left. Shares and rate grants take seconds to follow flows that move. |
 | A second on a shared link without the LAN | 70% | 65% in 2 of 48 runs, probably from a false estimate |
 | The limit after an overflow, as a fraction of the bound | 80% | 79%, less the margin for bursts |
 
-**Tests.** `TestLimitHoldsAfterADeepCutOfAPortWithManyLinks`. For the floors: `TestRandomCapacityCutsWithMembers`, `TestMembersFillAndShareALink` and `TestLimitAfterAnOverflowIsCloseToTheBound`.
+In a trace of seed 7, the worst, one member had all the traffic after the cut. About 12 s later, flows returned to the other members, whose shares and rate grants were those of
+idle links. They took over 3 s to grow, because a sender does not report what its rate grant refuses. No fix was tried.
+
+**Tests.** `TestLimitHoldsAfterADeepCutOfAPortWithManyLinks` and `TestSmallRateGrantAdmitsFewDatagrams`. For the floors: `TestRandomCapacityCutsWithMembers`, `TestMembersFillAndShareALink` and `TestLimitAfterAnOverflowIsCloseToTheBound`.

@@ -38,8 +38,8 @@ func (n *Node) divideInboundPort(now time.Duration, provider wire.ProviderID, ou
 	spareKbps := toKbps(max(port.getCapacity()-port.load.getRate(), 0) / 2)
 	idleGrant := wire.LoadFeedback{Kind: wire.FeedbackGrant, PathKbps: spareKbps, MaxPaddingKbps: spareKbps}
 	if isDivided {
-		grantBps := max(port.getLimit(now)-port.load.getPeak(), 0) / 8
-		if !port.estimate.isDeepCut() { // Enough to become a loaded path.
+		grantBps := max(port.getLimit(now)-port.load.getPeak(), 0) / float64(max(port.linkCount, 8)) // All links may return from a hold-down together.
+		if !port.estimate.isDeepCut() {                                                              // Enough to become a loaded path.
 			grantBps = max(grantBps, n.getMinLoad(&port.resource)*1.25)
 		}
 		idleGrant = wire.LoadFeedback{Kind: kind, InboundPortKbps: softLimitKbps, PathKbps: toKbps(grantBps), MaxPaddingKbps: spareKbps / 2}
