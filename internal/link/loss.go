@@ -22,7 +22,7 @@ const (
 	lossMemory = 8 * time.Second
 	// From imminentLogOdds on a path with calls, the providers that they would move to are tested.
 	imminentLogOdds = 1
-	// accessSuspicionTime is how long traffic avoids an access path after a gap at doubtLogOdds.
+	// accessSuspicionTime is how long traffic avoids an access path after a gap at doubtLogOdds, or a repeated gap.
 	accessSuspicionTime = 4 * time.Second
 )
 
@@ -36,6 +36,7 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 		state.inFlightCount = 0 // The receiver does not count every gap.
 	}
 	l.detectBurst(now, acked, samples)
+	previousGapAt := max(state.lastGapAt, acked.inbound.loss.lastGapAt)
 	hasChanged, hasGap := l.updateLossState(now, acked, samples, ack.LossPrior), samples.gapCount > 0
 	isImminent := hasGap && state.logOdds > imminentLogOdds && acked.mayLoseCalls(now) && state.priors == lossPriors{}
 	if isPresumed := state.isLossy && !hasGap; hasChanged && !isPresumed || isImminent {
@@ -46,7 +47,7 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 		state.backgroundLossAt = now
 	}
 	if !l.profile.Backbone {
-		if hasGap && !state.isLossy && state.logOdds > doubtLogOdds {
+		if hasGap && !state.isLossy && (state.logOdds > doubtLogOdds || state.isRepeatedGap(now, previousGapAt)) {
 			state.avoidUntil = now + accessSuspicionTime
 		}
 		if l.selection.State() > health.Lossy { // Otherwise the retests go on, and one may wait for its turn.
@@ -54,6 +55,12 @@ func (l *Link) addLossSamples(now time.Duration, acked *path, ack wire.Ack) (nee
 		}
 	}
 	return hasGap || state.isLossy || state.isSuspect
+}
+
+// isRepeatedGap reports whether a gap at now closely follows one at previousGapAt, and background loss does not explain
+// it. Nothing tests an access path, and its own datagrams may take many seconds to reach doubtLogOdds.
+func (v *lossDetector) isRepeatedGap(now, previousGapAt time.Duration) bool {
+	return previousGapAt != 0 && now-previousGapAt < lossMemory && v.logOdds > suspectLogOdds
 }
 
 // informSiblings passes a change of source on to the link's other providers, which may share its cause.
@@ -117,6 +124,9 @@ func (l *Link) addInboundSamples(now time.Duration, received *path, ack *wire.Ac
 	}
 	l.detectBurst(now, received, samples)
 	state.addSamples(now, samples, l.buildLossContext(now, received, correlator))
+	if outbound := &received.loss; !l.profile.Backbone && samples.gapCount > 0 && !outbound.isLossy && state.isRepeatedGap(now, outbound.lastGapAt) {
+		outbound.avoidUntil = now + accessSuspicionTime // Most faults affect both directions.
+	}
 	ack.LossPrior = correlator.getPrior(now)
 	if !l.profile.Backbone || state.logOdds < 0 {
 		state.expire(now)
