@@ -22,6 +22,7 @@ a packet's class, so `default` still has no priority over bulk there.
 | The loss does not count against the paths (kept) | 1.8 s | 0 to 6% |
 
 The estimator for calls measures 60 ms, which delayed and lost acknowledgements made too short.
+On real processes, the round of seed 9128 had failed 12 of 12 runs. It passed its one run, with a longest outage of 884 ms.
 
 **Cost.** A busy line that gets over 15 ms more delay and loss at once looks overloaded. Its loss counts up to 2 s later, and other traffic than calls is limited meanwhile.
 The queue of a line under 1.6 Mbit/s is shorter than before. Each queued packet is parsed once more.
