@@ -19,16 +19,20 @@ PoPs, and 7 s for members that they do not know of.
 | A new inode at each start | Misses a copy made since that start |
 | An empty file that is renamed to the sequence number after each write | Chosen. A copy leaves the higher name behind, or recreates the file. |
 
-**Cost.** One rename per group commit. A cluster whose files were all moved serves after 7 s. Two copies beside a replica that lost
+**Cost.** One rename per group commit. Two copies beside a replica that lost
 its log no longer serve, and need a restore. The rename made 1 of 300 runs of `tar` on a replica under writes
 report a removed file. That copy is as usable as any other, because a missing sequence file also marks a copy.
 
 **Tests.** `verification_test.go` in the store.
 
-**Open.** A copy from when its replica was the only voter still serves if no later member and no newer PoP reaches it for 7 s. It
-then has exactly the inputs of a sole replica whose files were moved, which must serve. `TestIsolatedCopyOfASoleVoterServesNoStaleRead`
-shows it. Deleting the marker after a restore of files avoids it.
+## A copy of every voter
 
-A second model checked this: the later members and PoPs can write nothing into a copy that was made before them, so only the operator can tell the two cases apart.
-The one fix is that a copied sole replica never serves without a confirmation. It was rejected, because every cluster of one that is moved to another disk or host, or
-restored from a file backup, would stop.
+A copy from when its replica was the only voter served if no later member and no newer PoP reached it for 7 s. So did copies of all voters of a cluster
+that had grown since. They have exactly the inputs of replicas whose files were moved, and later members can write nothing into a copy that was made before them.
+Only the operator can tell the two cases apart.
+
+**Fix.** Copies need at least one intact voter. `controller confirm-files` makes a stopped replica intact. The log and each refusal name the command.
+
+**Cost.** A cluster of one that is moved to another disk or host, or one whose replicas are all moved at once, refuses requests until that command. PoPs keep forwarding.
+
+**Tests.** `TestIsolatedCopyOfASoleVoterServesNoStaleRead`, `TestIsolatedCopiesOfAllFormerVotersServeNoStaleRead` and `TestMovedSoleReplicaServesAfterItsFilesAreConfirmed`.

@@ -52,7 +52,7 @@ unread) hid the conflict, and B's reads timed out.
 | --- | --- |
 | Other default directories | No path is on another volume by default, and a VM snapshot takes both. Moving the credentials would also move the documented `admin.yaml`. |
 | Bind the marker to the kernel's boot ID | Detects a reverted VM, but also every reboot: after a power failure, one dead replica would stop the cluster |
-| Bind it to its inode and creation time | Chosen; it covers restores of files. A copy is not treated as lost, since moving every replica's files would then stop the cluster for good. It only has to hear from the other voters. |
+| Bind it to its inode and creation time | Chosen; it covers restores of files. A copy is not treated as lost, since moving every replica's files would then stop the cluster for good. It has to hear from intact voters, or to be [confirmed](bug-restored-replica-files.md#a-copy-of-every-voter). |
 | Delay requests until the PoPs have reported | A replica that never restarted would still answer. Votes are delayed instead. |
 | Compare logs by term and index | Fails if C was the leader: A forgets the term in which it elected B, and A and C elect in that term again. Each term therefore has the hash of its first entry. |
 | A hash chain over all entries | Snapshots of 0.1.0 have none, so replicas would start it at different indexes |

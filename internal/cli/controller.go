@@ -19,6 +19,7 @@ func newControllerCommand() *cobra.Command {
 		newControllerInitCommand(),
 		newControllerJoinCommand(),
 		newControllerLoginCommand(),
+		newControllerConfirmFilesCommand(),
 		newRunCommand("controller", &nodeconfig.Controller{}, daemon.RunController),
 	)
 }

@@ -116,6 +116,14 @@ func EncodeOfflineBackup(settings *nodeconfig.Controller) ([]byte, error) {
 	return content, cmp.Or(err, stateErr)
 }
 
+// ConfirmFiles is store.ConfirmFiles for the replica with settings.
+func ConfirmFiles(settings *nodeconfig.Controller) (wasCopy bool, _ error) {
+	if _, err := loadCredentials(settings); err != nil {
+		return false, err
+	}
+	return store.ConfirmFiles(getDirectories(settings))
+}
+
 func loadCredentials(settings *nodeconfig.Controller) (*pki.Credentials, error) {
 	credentials, err := pki.LoadCredentials(settings.CredentialsDirectory)
 	if err == nil && credentials.Authority() == nil {

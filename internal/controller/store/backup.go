@@ -166,7 +166,7 @@ func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 		return fmt.Sprintf("%s is rolled back to index %d, expected entries up to index %d", d.getLogPath(), d.position.LogIndex, stored.Floor.LogIndex)
 	case !stored.IsComplete:
 		return d.markerFile.Name() + " was lost or rolled back"
-	case stored.FileID != "" && stored.FileID != d.markerFileID:
+	case d.isCopy(stored):
 		return d.markerFile.Name() + " is a copy, which may be old"
 	case cluster.Fence != nil:
 		return "the cluster is fenced"

@@ -35,7 +35,7 @@ func (s *Store) checkMarker() error {
 		s.disk.clearMemory()
 	}
 	if s.isMarkerCopied() {
-		s.options.Logger.Warn("the rollback marker is a copy: this replica votes only after it has heard from the other voters")
+		s.options.Logger.Warn(unconfirmedCopyMessage)
 	}
 	if s.updatePosition(); !s.hasLostData() {
 		return nil

@@ -90,7 +90,7 @@ func (s *Store) describeFailure() string {
 	case s.state == StateNoMajority:
 		return "no majority of intact replicas is reachable"
 	case s.state == StateRecovering && s.isUnconfirmedCopy():
-		return "this replica's files are a copy, and the other replicas have not confirmed that it is current"
+		return unconfirmedCopyMessage
 	case s.state == StateRecovering:
 		return "this replica's data directory is empty or rolled back, and it has not caught up from an intact majority"
 	case s.state == StateDiverged:

@@ -10,6 +10,10 @@ import (
 // up to 3 s to drop its connection to the previous process, dialTimeout for one failed dial, and three round trips.
 const unknownMemberTimeout = 7 * time.Second
 
+// unconfirmedCopyMessage is for the log and for refusals.
+const unconfirmedCopyMessage = "this replica's files are a copy, and the other replicas have not confirmed that it is current; " +
+	"if the files of every replica were moved, and are not from a backup, stop one and run `vasterline controller confirm-files` on its host"
+
 // verification decides when a replica votes after a start. Its marker may have been rolled back unnoticed, or be
 // a copy, which is either current (the files were moved) or old (they were restored).
 type verification struct {
@@ -20,9 +24,9 @@ type verification struct {
 	copyFloor position
 }
 
-func (s *Store) isMarkerCopied() bool {
-	return s.marker.FileID != "" && s.marker.FileID != s.disk.markerFileID
-}
+func (d *disk) isCopy(m marker) bool { return m.FileID != "" && m.FileID != d.markerFileID }
+
+func (s *Store) isMarkerCopied() bool { return s.disk.isCopy(s.marker) }
 
 // isUnconfirmedCopy reports whether the replica is recovering only because its marker is a copy.
 func (s *Store) isUnconfirmedCopy() bool { return s.isMarkerCopied() && !s.hasLostData() }
@@ -60,6 +64,22 @@ func (s *Store) canVerifyCopy() bool {
 	if s.hasIntactPeerInEveryMajority() {
 		return s.hasAllVoters((*peer).wasContacted) || s.hasAskedPoPs()
 	}
-	// Copies cannot vouch for each other, nor for their list of members.
-	return s.hasAllVoters((*peer).mayBeIntact) && s.hasAskedPoPs() && time.Since(s.startTime) >= unknownMemberTimeout
+	// Copies cannot vouch for each other, nor for their list of members. If every voter is one, only ConfirmFiles helps.
+	return s.countVotingPeers((*peer).isIntact) > 0 && s.hasAllVoters((*peer).mayBeIntact) &&
+		s.hasAskedPoPs() && time.Since(s.startTime) >= unknownMemberTimeout
+}
+
+// ConfirmFiles declares that the files of a stopped replica are its newest ones, so that they no longer count
+// as a copy. It reports whether they did.
+func ConfirmFiles(directories Directories) (wasCopy bool, _ error) {
+	d, stored, err := openDisk(directories)
+	if err != nil {
+		return false, err
+	}
+	defer d.close()
+	if !d.isCopy(stored) {
+		return false, nil
+	}
+	stored.FileID = d.markerFileID
+	return true, d.storeMarker(stored)
 }

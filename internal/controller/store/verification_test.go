@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func (c *testCluster) runCopy(source, destination string) {
@@ -72,10 +70,32 @@ func TestIsolatedCopyOfASoleVoterServesNoStaleRead(t *testing.T) {
 		c.leaderships.Clear() // The copy does not know the later terms.
 		c.startReplicas(1)
 		time.Sleep(time.Minute)
-		err := c.getReplica(1).Barrier(t.Context())
-		knownbug.ExpectFailure(t, "journal/bug-restored-replica-files.md", knownbug.Deterministic, func(t require.TestingT) {
-			require.ErrorIs(t, err, ErrRefused)
-		})
+		c.requireRefusals(1)
+		c.healPartitions()
+		c.requireValues(c.ids, "a", "b")
+	})
+}
+
+func TestIsolatedCopiesOfAllFormerVotersServeNoStaleRead(t *testing.T) {
+	runCluster(t, clusterOptions{replicaCount: 2}, func(_ *testing.T, c *testCluster) {
+		c.waitForLeader()
+		c.killReplicas(1, 2)
+		restoreFiles := c.archiveReplicas(1, 2)
+		c.startReplicas(1, 2)
+		c.waitForLeader()
+		for _, id := range []uint64{3, 4, 5} {
+			c.joinReplica(1, id)
+		}
+		c.writeValues(3, "a")
+		c.killReplicas(1, 2)
+		restoreFiles()
+		c.cutBothWays(1, 3, 4, 5)
+		c.cutBothWays(2, 3, 4, 5)
+		c.leaderships.Clear()
+		c.startReplicas(1, 2)
+		c.requireRefusals(1, 2)
+		c.healPartitions()
+		c.requireValues([]uint64{1, 2, 3, 4, 5}, "a")
 	})
 }
 
@@ -167,7 +187,7 @@ func TestCopiesDoNotVouchForEachOther(t *testing.T) {
 
 func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 	for replicaCount := 1; replicaCount <= 5; replicaCount++ {
-		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(_ *testing.T, c *testCluster) {
+		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(t *testing.T, c *testCluster) {
 			leader, followers := c.waitForLeader()
 			c.writeValues(leader, "a")
 			c.killReplicas(followers...)
@@ -175,6 +195,15 @@ func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 			c.killReplicas(leader)
 			c.archiveReplicas(c.ids...)()
 			c.startReplicas(c.ids...)
+			c.requireRefusals(c.ids...)
+			confirmed := append(followers, leader)[0] // The one with the longest log need not be confirmed.
+			c.killReplicas(confirmed)
+			for _, expected := range []bool{true, false} {
+				wasCopy, err := ConfirmFiles(c.getDirectories(confirmed))
+				require.NoError(t, err)
+				require.Equal(t, expected, wasCopy)
+			}
+			c.startReplicas(confirmed)
 			c.requireValues(c.ids, "a", "b")
 
 			c.killReplicas(c.ids...) // The markers are no longer copies.
