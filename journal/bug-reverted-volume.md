@@ -10,22 +10,19 @@ In eight cases, it did not come back even then. Each has a test in the store's `
 | c1 lost power within 500 ms of the commit, before it had synced its commit index | Every batch is synced, also one with only a commit index | One more sync after a write that no other follows at once |
 | Over 256 elections had passed, so c1's log was not compared | The history has 16,384 | Up to 1 MB in each snapshot |
 | The state exceeded a command's 64 MiB | An adoption may have 341 MiB, which exceeds the state's limit | None |
-| c2 and c3 had rejected a command, which counted as a conflicting write | The leader names its last accepted write. A rejection still counts if it was loaded with a snapshot. | The adoption forgets that rejection's request ID |
+| c2 and c3 had rejected a command, which counted as a conflicting write | The leader names its last accepted write. So do snapshots. | The repair forgets that rejection's request ID |
 | The revert erased only elections, c2 and c3 accepted writes, and c1 won the next election. Nobody could then lead. | c1 votes for a shorter log whose owner has shown that it has every write of c1 | None |
 | A replica lost power between the commit and its next sync, and could not tell the entry from an unacknowledged one | A write, and the replay of its result, is acknowledged once two replicas have synced a commit index that covers it | At the leader, one more round trip and sync; at a follower, one sync. The slowest resumption in 600 elections is still 2.9 s. |
 | A change of the replicas was lost. An adoption is one entry, and Raft changes its members one at a time. | c1 asks the fenced replicas to elect it, and they then discard their logs, which hold no write | One election. If c1 fails before one of them has caught up, the cluster needs a restore from c1, as it did before. |
-| c2 and c3 had rejected a command, and c1 won the next election but could not commit | c1 votes for their shorter log. Its owner then fences the cluster and adopts c1's state. | None |
+| c2 and c3 had rejected a command, and c1 won the next election or held a lost change of the replicas | They discard the rejection with their logs | PoPs do not detect the loss of a rejection |
 
-**Failed attempt.** Letting c2 and c3 discard the rejected command was undone: a PoP's high-water mark can name that entry, and then fenced a cluster that had
-every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`).
+**Failed attempt.** The first version of that last fix was undone: a PoP's high-water mark could name the rejected command, and then fenced a cluster that had
+every accepted write (`TestPoPThatNamesALostRejectionCausesNoFence`). High-water marks now name only accepted writes.
 
 **Limits.** Two synced commit indexes cover one reverted volume. A majority would cover two of five, but a follower that reaches only the leader could then
-acknowledge nothing.
+acknowledge nothing. If a lost change of the replicas leaves c2 and c3 no leader, both logs are kept until a restore from c1.
 
 ## Open
-
-**A lost change of the replicas and a rejected command together** (`TestLostMembershipChangeReturnsAfterARejection`). c2 and c3 may not discard the rejection, and cannot adopt
-the members. The cluster stays fenced, with both logs, until a restore from c1. So does one whose change leaves c2 and c3 no leader.
 
 **Stale reads until c1 returns** (`TestRevertedVolumeCausesNoStaleRead`). A second model checked the argument, and it holds. Take a second run, in which c3 stops as in the first, c2 loses
 power at the moment of the snapshot, c1 then fails for good, and the write is never made. Every disk and message that c2, c3 and the reachable PoPs see is

@@ -63,11 +63,3 @@ func (c *clusterState) applyAdoption(payload []byte) (*Seed, error) {
 	}
 	return &Seed{Generation: c.Generation, State: state}, nil
 }
-
-func (s *Store) updateLastAcceptedWrite(applied []effect) {
-	for _, e := range applied {
-		if e.write != (entryID{}) && (e.header.Kind != entryCommand || s.options.IsRejection == nil || !s.options.IsRejection(e.outcome.result)) {
-			s.lastAcceptedWrite = e.write
-		}
-	}
-}

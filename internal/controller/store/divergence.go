@@ -30,7 +30,13 @@ type logSummary struct {
 	RequestsLeadership bool `json:"requests_leadership,omitempty"`
 }
 
-func (l *logSummary) getLastAcceptedWrite() entryID { return cmp.Or(l.LastAcceptedWrite, l.LastWrite) }
+// getLastAcceptedWrite covers the Notice, which can be newer than LastWrite.
+func (l *logSummary) getLastAcceptedWrite() entryID {
+	if l.Notice != nil {
+		return cmp.Or(l.LastAcceptedWrite, l.Notice.Cluster.History.LastWrite)
+	}
+	return cmp.Or(l.LastAcceptedWrite, l.LastWrite)
+}
 
 // divergenceNotice has the leader's applied state, from which a diverged replica chooses the repair.
 type divergenceNotice struct {
@@ -63,8 +69,8 @@ func (s *Store) updateSummary(p *peer) {
 	status := s.node.BasicStatus()
 	committed := s.replayCluster(s.storedCommitIndex).History
 	summary := &logSummary{Last: committed.Last, LastWrite: committed.LastWrite}
-	if s.appliedIndex >= committed.LastWriteIndex {
-		summary.LastAcceptedWrite = s.lastAcceptedWrite
+	if s.appliedIndex >= max(committed.LastWriteIndex, s.cluster.History.LastWriteIndex) {
+		summary.LastAcceptedWrite = s.getLastAcceptedWrite()
 	}
 	if committed.reflectsEntry(p.includedWrite) { // The log may have been discarded since.
 		summary.IncludedWrite, summary.RequestsLeadership = p.includedWrite, s.requestsLeadership
@@ -105,7 +111,7 @@ func (s *Store) checkPeerLog(p *peer, term, commitIndex uint64) {
 	default:
 		p.checkedTerm, p.isDiverged = term, true
 		s.options.Logger.Error("a replica has committed entries that the leader lacks", "replica", p.member.Name, "index", summary.Last.Index)
-		if stored.Fence == nil && !stored.History.reflectsEntry(summary.LastWrite) {
+		if stored.Fence == nil && !stored.History.reflectsEntry(summary.getLastAcceptedWrite()) {
 			proposal := newFenceProposal(fence{HighWaterMark: HighWaterMark{Generation: stored.Generation}, Replica: p.member.Name}, stored)
 			proposal.header = entryHeader{Kind: proposal.kind, Term: term}
 			s.stepNode(s.buildProposalMessage(proposal))
@@ -154,24 +160,25 @@ func (s *Store) tickDivergence() {
 		return
 	}
 	own, other := s.cluster, leader.receivedSummary.Notice.Cluster
-	if !own.History.reflectsEntry(leader.receivedSummary.getLastAcceptedWrite()) {
+	otherWrite := leader.receivedSummary.getLastAcceptedWrite()
+	hasOtherWrites, hasLostWrites := own.History.reflectsEntry(otherWrite), !other.History.reflectsEntry(s.getLastAcceptedWrite())
+	if !hasOtherWrites {
 		s.setLacksWrites(true)
 	}
 	switch {
 	case other.History.containsEntry(own.History.Last):
 		// The notice concerns a log that was already discarded.
-	case other.Fence != nil && !other.History.reflectsEntry(own.History.Last) &&
-		own.History.reflectsEntry(leader.receivedSummary.getLastAcceptedWrite()) && reflect.DeepEqual(own.Membership, other.Membership):
+	case other.Fence != nil && !other.History.reflectsEntry(own.History.Last) && hasOtherWrites && reflect.DeepEqual(own.Membership, other.Membership):
 		s.proposeAdoption(leader)
-	case other.History.reflectsEntry(own.History.LastWrite) && s.isDiskIdle(): // A PoP may name even a rejected command.
+	case !hasLostWrites && s.isDiskIdle():
 		if err := s.discardLog(); err != nil {
 			s.stop(fmt.Errorf("discard diverged log %s: %w", s.disk.getLogPath(), err))
 		}
-	case !other.History.reflectsEntry(own.History.LastWrite) && own.History.reflectsEntry(other.History.LastWrite):
-		leader.includedWrite = other.History.LastWrite
+	case hasLostWrites && hasOtherWrites:
+		leader.includedWrite = otherWrite
 		s.updateSummary(leader)
 		if other.Fence != nil && own.Membership.isVoter(s.options.ID) { // An adoption cannot change the membership.
-			s.setLeadershipRequest(true, other.History.LastWrite)
+			s.setLeadershipRequest(true, otherWrite)
 		}
 	}
 }
@@ -191,7 +198,7 @@ func (s *Store) setLeadershipRequest(isRequested bool, includedWrite entryID) {
 func (s *Store) isLeadershipRequested() bool {
 	return s.cluster.Fence != nil && s.countVotingPeers(func(p *peer) bool {
 		summary := p.receivedSummary
-		return p.isReachable() && summary != nil && summary.RequestsLeadership && summary.IncludedWrite == s.cluster.History.LastWrite
+		return p.isReachable() && summary != nil && summary.RequestsLeadership && s.hasNoAcceptedWriteAfter(s.cluster.History, summary.IncludedWrite)
 	}) > 0
 }
 
@@ -201,21 +208,10 @@ func (s *Store) setLacksWrites(lacksWrites bool) {
 	}
 }
 
-// canReturnWritesTo reports whether a diverged peer should lead instead of this replica, which cannot commit. The peer
-// differs only by rejected commands, which it must not discard. As the leader, it fences the cluster and adopts this state.
-func (s *Store) canReturnWritesTo(p *peer) bool {
-	if !p.isDiverged || !s.isDiskIdle() || s.node.HasReady() || s.hasMajority(func(p *peer) bool { return !p.isDiverged }) {
-		return false
-	}
-	committed := s.replayCluster(s.storedCommitIndex).History
-	return committed.LastWrite == s.replayCluster(math.MaxUint64).History.LastWrite &&
-		committed.reflectsEntry(p.receivedSummary.getLastAcceptedWrite()) && !committed.reflectsEntry(p.receivedSummary.LastWrite)
-}
-
 // hasEveryStoredWrite reports whether a diverged peer has shown that this log's further entries hold no write.
 func (s *Store) hasEveryStoredWrite(p *peer) bool {
 	return p.receivedSummary != nil && p.receivedSummary.IncludedWrite != entryID{} && s.isDiskIdle() && !s.node.HasReady() &&
-		p.receivedSummary.IncludedWrite == s.replayCluster(math.MaxUint64).History.LastWrite
+		s.hasNoAcceptedWriteAfter(s.replayCluster(math.MaxUint64).History, p.receivedSummary.IncludedWrite)
 }
 
 func (s *Store) isDiskIdle() bool {

@@ -30,9 +30,6 @@ func (s *Store) publishCluster() {
 	}
 }
 
-// GetLastWrite identifies a committed history that includes every command that the machine has applied.
-func (s *Store) GetLastWrite() WriteID { return WriteID(s.committedCluster.Load().History.LastWrite) }
-
 // ObserveHighWaterMark makes every unanswered read and unsent write on this replica pass CheckHighWaterMark first.
 func (s *Store) ObserveHighWaterMark(observed HighWaterMark) {
 	s.highWaterMarkMutex.Lock()

@@ -135,14 +135,13 @@ func (s *Store) scheduleEntries(message *raftpb.Message) {
 	last := message.Entries[len(message.Entries)-1]
 	s.machineTasks = append(s.machineTasks, func() {
 		for i := range effects {
-			if err := effects[i].updateMachine(s.options.Machine); err != nil {
+			if err := s.applyEffect(&effects[i]); err != nil {
 				s.stop(fmt.Errorf("apply log entry %d: %w", message.Entries[i].GetIndex(), err))
 				return
 			}
 		}
 		s.postEvent(func() {
 			s.completeProposals(message.Entries, effects)
-			s.updateLastAcceptedWrite(effects)
 			s.setApplied(last.GetTerm(), last.GetIndex())
 			for _, response := range message.Responses {
 				s.stepNode(response)

@@ -97,7 +97,7 @@ func (s *Store) admitMessage(sender *peer, message *raftpb.Message) bool {
 	if isTermUnknown || s.isDiskStalled() || message.GetFrom() != sender.member.ID || message.GetTo() != s.options.ID {
 		return false
 	}
-	if kind := message.GetType(); (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && (s.hasEveryStoredWrite(sender) || s.canReturnWritesTo(sender)) {
+	if kind := message.GetType(); (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && s.hasEveryStoredWrite(sender) {
 		message.LogTerm = message.Term // Raft would prefer this log, whose last term a rollback has erased.
 	}
 	switch floor := s.marker.Floor; message.GetType() {

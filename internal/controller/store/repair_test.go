@@ -175,18 +175,29 @@ func TestLostMembershipChangeReturns(t *testing.T) {
 }
 
 func TestLostMembershipChangeReturnsAfterARejection(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		c := cluster.loseChange(func(holder uint64) {
-			require.NoError(t, cluster.getReplica(holder).AddMember(t.Context(), newTestMember(4)))
+	for index := range 4 {
+		compactionSize, isRestarted := index&1, index&2 != 0
+		runCluster(t, clusterOptions{compactionSize: compactionSize}, func(t *testing.T, cluster *testCluster) {
+			c := cluster.loseChange(func(holder uint64) {
+				require.NoError(t, cluster.getReplica(holder).AddMember(t.Context(), newTestMember(4)))
+			})
+			c.writeValues(c.others[0], rejectedCommand, rejectedCommand)
+			if isRestarted {
+				time.Sleep(2 * retryInterval)
+				c.killReplicas(c.others...)
+				c.startReplicas(c.others...)
+				c.requireValues(c.others, "common")
+			}
+			highWaterMark := c.buildHighWaterMark(c.others[0])
+			c.startReplicas(c.holder)
+			time.Sleep(time.Minute)
+			c.requireValues(c.ids, "common")
+			for _, id := range c.ids {
+				require.Len(t, c.getReplica(id).Members(), 4)
+				require.NoError(t, c.getReplica(id).CheckHighWaterMark(t.Context(), highWaterMark))
+			}
 		})
-		c.writeValues(c.others[0], rejectedCommand)
-		c.startReplicas(c.holder)
-		time.Sleep(time.Minute)
-		replica := c.getReplica(c.others[0])
-		err := replica.Barrier(t.Context())
-		require.True(t, err != nil || len(replica.Members()) == 4, "the cluster serves without the change")
-		knownbug.ExpectFailure(t, revertedVolumeJournal, knownbug.Deterministic, func(t require.TestingT) { require.NoError(t, err) })
-	})
+	}
 }
 
 // The returning replica has the highest term and wins the next election, but only the others have new writes.

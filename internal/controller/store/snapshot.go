@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type clusterState struct {
 	generationID
 	Membership membership `json:"membership"`
 	History    history    `json:"history"`
+	// SnapshotWrite is the last accepted write of the snapshot that this state was loaded from.
+	SnapshotWrite entryID `json:"snapshot_write,omitzero"`
 	// Fence is nil unless the cluster has lost data.
 	Fence *fence `json:"fence,omitempty"`
 }
@@ -53,6 +56,7 @@ func decodeSnapshot(snapshot *raftpb.Snapshot) (cluster clusterState, state []by
 	if cluster.History.Last.Index == 0 {
 		cluster.History = newHistory(snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex())
 	}
+	cluster.SnapshotWrite = cmp.Or(cluster.SnapshotWrite, cluster.History.LastWrite)
 	return cluster, state, nil
 }
 
@@ -72,6 +76,7 @@ func (s *Store) scheduleSnapshot(last *raftpb.Entry) {
 	cluster, node := s.cluster, s.node
 	s.machineTasks = append(s.machineTasks, func() {
 		encodeState := s.options.Machine.Snapshot()
+		cluster.SnapshotWrite = s.getLastAcceptedWrite()
 		s.workers.Go(func() {
 			state, err := encodeState()
 			if err != nil {
@@ -100,6 +105,7 @@ func (s *Store) scheduleRestore(snapshot *raftpb.Snapshot) {
 	s.cluster, s.snapshotSize, s.uncompactedSize = cluster, len(state), 0
 	s.updatePeers(cluster.Membership)
 	s.machineTasks = append(s.machineTasks, func() {
+		s.setLastAcceptedWrite(cluster.SnapshotWrite)
 		if err := s.options.Machine.Restore(cluster.Generation, state); err != nil {
 			s.stop(fmt.Errorf("restore snapshot at index %d: %w", index, err))
 			return
@@ -108,7 +114,6 @@ func (s *Store) scheduleRestore(snapshot *raftpb.Snapshot) {
 			for _, p := range s.submitted {
 				s.abandonProposal(p, "the replica caught up from a snapshot")
 			}
-			s.lastAcceptedWrite = cluster.History.LastWrite
 			s.setApplied(term, index)
 		})
 	})

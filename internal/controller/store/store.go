@@ -34,6 +34,7 @@ type Store struct {
 	stop     context.CancelCauseFunc
 
 	highWaterMarks
+	writeProgress atomic.Pointer[writeProgress]
 	// singleHellos has the IDs for which sendSingleHello is running.
 	singleHellos sync.Map
 
@@ -60,9 +61,7 @@ type Store struct {
 	nextResponses []*raftpb.Message // released when nextBatch is durable
 	diskDeadline  time.Time         // zero while the disk is idle
 
-	cluster clusterState // includes the entries in machineTasks
-	// lastAcceptedWrite is the last applied write, apart from commands that the machine has rejected since its snapshot.
-	lastAcceptedWrite             entryID
+	cluster                       clusterState // includes the entries in machineTasks
 	machineTasks                  []func()
 	appliedTerm, appliedIndex     uint64
 	uncompactedSize, snapshotSize int
@@ -120,7 +119,8 @@ func (s *Store) loadState() error {
 	if err := s.disk.storeBatch(diskBatch{marker: s.marker, isMarkerDirty: true}); err != nil {
 		return err
 	}
-	s.cluster, s.snapshotSize, s.lastAcceptedWrite = cluster, len(state), cluster.History.LastWrite
+	s.cluster, s.snapshotSize = cluster, len(state)
+	s.setLastAcceptedWrite(cluster.SnapshotWrite)
 	s.appliedTerm, s.appliedIndex = snapshot.Metadata.GetTerm(), snapshot.Metadata.GetIndex()
 	s.publishCluster()
 	s.storeHello(cluster.Membership)
