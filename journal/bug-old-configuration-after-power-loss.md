@@ -7,8 +7,8 @@ packets before it had caught up.
 
 **Cause.** Syncs were limited to one every 2 s. The lease for site packets ran on the monotonic clock, which a suspension stops.
 
-**Fix.** Each update is synced as soon as it is written. A forward step of the wall clock of over 1 s ends the lease. `CLOCK_BOOTTIME` was rejected: it does not cover
-a paused virtual machine whose wall clock is corrected afterwards.
+**Fix.** Each update is synced as soon as it is written. A suspension of over 1 s, by `CLOCK_BOOTTIME`, ends the lease. The first fix used the wall clock, and
+[dropped packets at its corrections](bug-clock-step-drops-packets.md).
 
 **Still open.** A power loss during the sync, or after the disk has hung, loses the update. Syncing before applying would let a slow disk delay every revocation. Refusing the stored
 configuration after each unclean stop would end restarts without a controller. Both break a promise in a more common case. A pause that stops both clocks
@@ -17,7 +17,7 @@ cannot be seen on the host.
 Waiting a bounded time for the sync would gain nothing either. The PoP would then lose power before it applies the update, and restart with the same
 disk and the same old configuration. What remains is the limit of every isolated PoP: it cannot hear of a change.
 
-**Cost.** Two syncs per update, in the background. A clock that is set forward costs one catch-up, of at most 1.75 s.
+**Cost.** Two syncs per update, in the background.
 
 **Tests.** `TestUpdateIsSyncedWithoutDelay`, `TestSuspensionThatStopsTheMonotonicClockClosesGate`, and for the open part
 `TestPowerLossDuringASyncRevivesNoOlderConfiguration`.

@@ -3,6 +3,8 @@ package mesh
 import (
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Environment is a node's clock and randomness. Tests substitute a drifting clock and a seeded
@@ -10,6 +12,7 @@ import (
 type Environment interface {
 	rand.Source
 	Since(start time.Time) time.Duration
+	GetSuspendedTime() time.Duration
 }
 
 type systemEnvironment struct{}
@@ -18,7 +21,14 @@ func (systemEnvironment) Uint64() uint64 { return rand.Uint64() }
 
 func (systemEnvironment) Since(start time.Time) time.Duration { return time.Since(start) }
 
-// GetWallClockOffset returns how far the wall clock has advanced beyond the monotonic one, as during a suspension of the host.
-func (n *Node) GetWallClockOffset() time.Duration {
-	return n.options.Environment.Since(n.startTime.Round(0)) - n.options.Environment.Since(n.startTime)
+// GetSuspendedTime compares two clocks that nobody can set. The wall clock would make each of its corrections look like a suspension.
+func (systemEnvironment) GetSuspendedTime() time.Duration {
+	var bootTime, monotonicTime unix.Timespec
+	// These calls fail only for an unknown clock.
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &bootTime)
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonicTime)
+	return time.Duration(bootTime.Nano() - monotonicTime.Nano())
 }
+
+// GetSuspendedTime returns how long the host has been suspended since its boot.
+func (n *Node) GetSuspendedTime() time.Duration { return n.options.Environment.GetSuspendedTime() }

@@ -114,7 +114,7 @@ type spreadNetwork struct{ *Node }
 
 func (n spreadNetwork) Now() time.Duration { return n.mesh.Now() }
 
-func (n spreadNetwork) GetWallClockOffset() time.Duration { return n.mesh.GetWallClockOffset() }
+func (n spreadNetwork) GetSuspendedTime() time.Duration { return n.mesh.GetSuspendedTime() }
 
 func (n spreadNetwork) CountPeers() int { return len(slices.Collect(n.snapshot.Load().allLinks)) }
 

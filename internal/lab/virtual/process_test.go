@@ -114,3 +114,6 @@ func TestCrossingHandshakesLoseNothing(t *testing.T) {
 		}
 	})
 }
+
+// GetSuspendedTime is 0, because the monotonic clock runs during a pause.
+func (*environment) GetSuspendedTime() time.Duration { return 0 }

@@ -40,8 +40,8 @@ type Store interface {
 // Network is the PoP's data plane. Any goroutine may call it.
 type Network[Peer comparable] interface {
 	Now() time.Duration
-	// GetWallClockOffset grows by the duration of a suspension that stops Now.
-	GetWallClockOffset() time.Duration
+	// GetSuspendedTime grows by the duration of a suspension that stops Now.
+	GetSuspendedTime() time.Duration
 	CountPeers() int
 	// GetRoundTrip returns an upper estimate if no direct path to peer works.
 	GetRoundTrip(peer Peer) time.Duration

@@ -20,7 +20,7 @@ const (
 
 	openPollInterval   = 100 * time.Millisecond
 	closedPollInterval = 20 * time.Millisecond
-	// clockCheckInterval saves reading the wall clock for every packet.
+	// clockCheckInterval saves reading the suspended time for every packet.
 	clockCheckInterval = time.Millisecond
 )
 
@@ -29,8 +29,8 @@ const (
 type gate struct {
 	openUntil atomic.Int64
 	// wasSuspended overrides the lease until PollGate has ended it.
-	wasSuspended                      atomic.Bool
-	nextClockCheckAt, wallClockOffset atomic.Int64
+	wasSuspended                    atomic.Bool
+	nextClockCheckAt, suspendedTime atomic.Int64
 	// staleTenants is nil unless a download is overdue.
 	staleTenants atomic.Pointer[tenantFilter]
 
@@ -48,11 +48,11 @@ func (e *Exchange[Peer]) IsOpen(now time.Duration) bool {
 func (e *Exchange[Peer]) detectSuspension(now time.Duration) bool {
 	g := &e.gate
 	if int64(now) >= g.nextClockCheckAt.Load() {
-		offset := e.network.GetWallClockOffset()
-		if offset-time.Duration(g.wallClockOffset.Load()) > maxDelay {
+		offset := e.network.GetSuspendedTime()
+		if offset-time.Duration(g.suspendedTime.Load()) > maxDelay {
 			g.wasSuspended.Store(true)
 		}
-		g.wallClockOffset.Store(int64(offset))
+		g.suspendedTime.Store(int64(offset))
 		g.nextClockCheckAt.Store(int64(now + clockCheckInterval))
 	}
 	return g.wasSuspended.Load()

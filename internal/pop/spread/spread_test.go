@@ -33,7 +33,7 @@ type testPoP struct {
 	hasLeader, isPaused, refusesConfig atomic.Bool
 	// The PoP sends no chunk beyond chunkLimit, unless that is 0.
 	sentChunkCount, chunkLimit atomic.Int64
-	wallClockOffset            atomic.Int64
+	suspendedTime              atomic.Int64
 }
 
 type testMesh struct {
@@ -216,15 +216,15 @@ func TestOnlyLongStallClosesGateAndLeaderOpensItEarly(t *testing.T) {
 	})
 }
 
-func (p *testPoP) GetWallClockOffset() time.Duration { return time.Duration(p.wallClockOffset.Load()) }
+func (p *testPoP) GetSuspendedTime() time.Duration { return time.Duration(p.suspendedTime.Load()) }
 
 func TestSuspensionThatStopsTheMonotonicClockClosesGate(t *testing.T) {
 	runMesh(t, func(t *testing.T, _, _, tested *testPoP) {
-		tested.wallClockOffset.Add(int64(-time.Hour))
+		tested.suspendedTime.Add(int64(-time.Hour))
 		assert.Zero(t, tested.measureClosedTime(3*time.Second))
 
 		tested.hasLeader.Store(true)
-		tested.wallClockOffset.Add(int64(2 * maxDelay))
+		tested.suspendedTime.Add(int64(2 * maxDelay))
 		time.Sleep(clockCheckInterval)
 		assert.False(t, tested.IsOpen(tested.Now()))
 		assert.Less(t, tested.measureClosedTime(3*time.Second), catchUpTimeout/2)
