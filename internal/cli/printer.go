@@ -47,8 +47,7 @@ func newPrinter(stdout io.Writer, format string) (printer, error) {
 // protoJSON encodes a message as the API does.
 type protoJSON struct{ proto.Message }
 
-// unsetSelector matches the selectors that a rule lacks. They are omitted, because the API refuses a list that an
-// edit has emptied only in a rule that does not have all selector keys.
+// unsetSelector matches the selectors that a rule lacks. They are omitted, because the API refuses an empty one.
 var unsetSelector = regexp.MustCompile(`, *"((source|destination)_(sites|prefixes|ports)|protocol|dscp)": *(\[\]|"")`)
 
 func (m protoJSON) MarshalJSON() ([]byte, error) {

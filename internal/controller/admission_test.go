@@ -110,7 +110,7 @@ func TestJSONRejectsAmbiguousSelectors(t *testing.T) {
 		`{"deny": true, "protocol": "010"}`:                               "has a leading zero",
 		`{"deny": true`:                                                   "invalid_argument",
 		`{"deny": true, "source_ports": ["0-100"], "dscp": ["0", "CS0"]}`: `"revision"`,
-		generated: `"revision"`,
+		generated: "the value is empty",
 	} {
 		assert.Contains(t, postRule(t, tenant, "acme", rule), expected, rule)
 	}

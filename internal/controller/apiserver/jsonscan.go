@@ -9,10 +9,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// generatedSelectorCount is the number of selector keys in a rule that an encoder wrote with all its
-// default values, as `get -o json` does. An empty selector in such a rule is no sign of a mistake.
-const generatedSelectorCount = 8
-
 // jsonScanner checks what decoding would make expensive or invisible: the number of messages, and
 // selectors that are present but empty.
 type jsonScanner struct {
@@ -50,8 +46,6 @@ func (s *jsonScanner) scanValue(message protoreflect.MessageDescriptor) (isEmpty
 }
 
 func (s *jsonScanner) scanMembers(message protoreflect.MessageDescriptor) error {
-	var emptySelector protoreflect.Name
-	selectorCount := 0
 	for s.PeekKind() != '}' {
 		key, err := s.ReadToken()
 		if err != nil {
@@ -69,15 +63,10 @@ func (s *jsonScanner) scanMembers(message protoreflect.MessageDescriptor) error 
 		if err != nil {
 			return err
 		}
-		if field != nil && message.Name() == "Rule" && (field.IsList() || field.Name() == "protocol") {
-			if selectorCount++; isEmpty {
-				emptySelector = field.Name()
-			}
+		if isEmpty && field != nil && message.Name() == "Rule" && (field.IsList() || field.Name() == "protocol") {
+			return fmt.Errorf("%s/%s: the value is empty, which would match everything; give a value, or remove the key",
+				s.StackPointer().Parent(), field.Name())
 		}
-	}
-	if emptySelector != "" && selectorCount < generatedSelectorCount {
-		return fmt.Errorf("%s/%s: the value is empty, which would match everything; give a value, or remove the key",
-			s.StackPointer().Parent(), emptySelector)
 	}
 	return s.counter.countMessage()
 }
