@@ -10,9 +10,11 @@ audited too, and used up its token. A concurrent duplicate of a removal got `fai
 **Fix.** The checks also precede the first entry. A removal that fails after it has an unknown outcome, and its repetition completes it.
 One entry for both was rejected: Raft applies a membership change before the state machine has authorized the command.
 
-**Cost.** A removal probes the replicas twice. A replica handles one replica join at a time.
+Joins that raced for the ninth slot at different replicas still all used up their tokens. Each now holds a lock at the leader from its check until its second entry.
+A reservation in the state machine was rejected, because an abandoned join would hold it.
 
-**Open.** Joins that race for the ninth slot at different replicas can still all use up their tokens (`TestJoinsThatRaceAtDifferentReplicasUseUpOneToken`). Serializing them
-fixed only the race at one replica. The state machine does not know the members, so a full fix needs a reservation there, which an abandoned join would hold.
+**Cost.** A removal probes the replicas twice. The cluster handles one replica join at a time, and each takes two more round trips to the leader.
+
+**Limit.** The lock does not survive an election. A join that loses the race then needs a new token.
 
 **Tests.** `membership_test.go` in `internal/controller`.

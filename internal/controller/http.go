@@ -27,7 +27,8 @@ const (
 
 // serveAPI serves the API and the dashboard over TLS, and the requests that other replicas forward to the leader.
 func (r *Replica) serveAPI(ctx context.Context) error {
-	networkHandler := r.newInternalHandler()
+	joinLock := apiserver.NewJoinLock()
+	networkHandler := r.newInternalHandler(joinLock)
 	publicHandler := apiserver.NewHandler(apiserver.Options{
 		Store:            r.store,
 		Machine:          r.machine,
@@ -37,6 +38,7 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 		ListSoftware:     r.listSoftware,
 		WaitForReceipt:   r.publisher.WaitForReceipt,
 		ReplicaTransport: r.replicaTransport,
+		JoinLock:         joinLock,
 		Registerer:       r.options.Registerer,
 	})
 	tlsConfig := r.options.Credentials.NewAPIServerTLS()
@@ -52,12 +54,13 @@ func (r *Replica) serveAPI(ctx context.Context) error {
 }
 
 // newInternalHandler serves other replicas, and the requests that this one has authorized.
-func (r *Replica) newInternalHandler() http.Handler {
+func (r *Replica) newInternalHandler(joinLock apiserver.JoinLock) http.Handler {
 	mux := http.NewServeMux()
 	prefix, handler := vasterlinev1connect.NewNetworkServiceHandler(network.NewService(r.getNetworkSources()), apiserver.WithEncodings())
 	mux.Handle(prefix, handler)
 	network.AddTenantRoutes(mux, handler)
 	mux.Handle(historyv1connect.NewHistoryServiceHandler(r.history))
+	mux.Handle(apiserver.JoinLockPath, joinLock)
 	return mux
 }
 

@@ -13,7 +13,6 @@ import (
 	"vasterline.dev/vasterline/api/client"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/controllertest"
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/pki"
 )
 
@@ -125,6 +124,5 @@ func TestJoinsThatRaceAtOneReplicaUseUpOneToken(t *testing.T) {
 func TestJoinsThatRaceAtDifferentReplicasUseUpOneToken(t *testing.T) {
 	t.Parallel()
 	cluster := controllertest.StartCluster(t, 3)
-	usedCount := raceForLastReplicaSlot(t, cluster, cluster.Replicas...)
-	knownbug.ExpectFailure(t, "journal/bug-refused-membership-change.md", knownbug.Nondeterministic, func(t require.TestingT) { require.Equal(t, 1, usedCount) })
+	require.Equal(t, 1, raceForLastReplicaSlot(t, cluster, slices.Repeat(cluster.Replicas, 3)...))
 }

@@ -38,7 +38,7 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	}
 	command := &statev1.Command{RequestId: request.Msg.RequestId, Request: &statev1.Command_Join{Join: request.Msg}}
 	if kind == vasterlinev1.KindReplica {
-		release, err := s.serializeReplicaJoin(ctx)
+		release, err := s.lockReplicaJoins(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -99,16 +99,6 @@ func (s *server) Join(ctx context.Context, request *connect.Request[vasterlinev1
 	}
 	response.Id, response.Pop = object.GetPop().Id, object.GetPop()
 	return connect.NewResponse(response), s.issueCredentials(pki.RolePoP, request.Msg, response)
-}
-
-// serializeReplicaJoin keeps two joins from passing CheckAddition for the last free slot, and then both using up their tokens.
-func (s *server) serializeReplicaJoin(ctx context.Context) (release func(), _ error) {
-	select {
-	case s.replicaJoinSemaphore <- struct{}{}:
-		return func() { <-s.replicaJoinSemaphore }, nil
-	case <-ctx.Done():
-		return nil, fmt.Errorf("%w: %w", store.ErrRefused, ctx.Err())
-	}
 }
 
 // verifyJoinSecret requires that a repeated join comes from the node that made it. The token is spent, and

@@ -36,7 +36,9 @@ type Options struct {
 	NetworkHandler http.Handler
 	// ReplicaTransport reaches the NetworkHandler of another replica.
 	ReplicaTransport http.RoundTripper
-	Registerer       prometheus.Registerer
+	// JoinLock must be served at JoinLockPath by NetworkHandler.
+	JoinLock   JoinLock
+	Registerer prometheus.Registerer
 }
 
 // server implements every service but NetworkService.
@@ -45,12 +47,11 @@ type server struct {
 	signer                  *TokenSigner
 	adminTier, nonAdminTier *tier
 	refusals                *prometheus.CounterVec
-	replicaJoinSemaphore    chan struct{}
 }
 
 // NewHandler returns the handler of all services.
 func NewHandler(options Options) http.Handler {
-	s := &server{Options: options, signer: NewTokenSigner(options.Authority), replicaJoinSemaphore: make(chan struct{}, 1)}
+	s := &server{Options: options, signer: NewTokenSigner(options.Authority)}
 	s.refusals = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "vasterline_api_admission_refusals_total",
 		Help: "API requests that were refused before decoding, by result code.",
