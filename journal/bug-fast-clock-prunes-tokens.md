@@ -16,9 +16,18 @@ decreases would let one fast clock expire all tokens for good.
 
 **Tests.** `TestOneWrongClockIsOutvoted` and `TestOneReplicasClockNeitherPrunesNorExtendsTokens`.
 
-**Open.** The median is wrong if most clocks are, as in a cluster of one. That replica cannot tell a clock that is 49 h ahead from a stop of 49 h, after
-which it must expire tokens. A PoP's clock is no witness, because no PoP may invalidate tokens. `TestFastClockPrunesNoValidToken` and
-`TestSlowClockAcceptsNoExpiredToken` show it.
+## With one of three replicas down
 
-An independent model tester showed the price of failing closed: with one replica down and one clock two days ahead, a restarted replica with the
-correct clock refuses new tokens. Two samples cannot show which clock is wrong, and trusting the earlier one would accept expired tokens.
+An independent model tester restarted a replica while one was down and the other's clock was two days ahead. It knew only two clocks, and refused new tokens.
+Each hello now also carries the clocks that its sender knows, and a restarted replica takes those that it lacks (`TestOneWrongClockIsOutvoted`). If both restart, nothing shows
+which clock is wrong, and trusting the earlier one would accept expired tokens.
+
+## A wrong median
+
+In a cluster of one, a single write with a clock that was two days ahead deleted valid tokens. In rules version 3, a token is removed only if two writes at least a day apart have both seen it
+expired. The audit log has their times. After a forward step of any size, tokens are refused, and work again if the clock is corrected within a day (`TestFastClockPrunesNoValidToken`).
+The cost is that a quiet cluster lists expired tokens longer. A request that reaches the limit of tokens still removes them by the current time alone.
+
+**Open.** A wrong median that is behind accepts expired tokens (`TestSlowClockAcceptsNoExpiredToken`). Take three commands with the times 0, 2 days and 0. If the second is wrong, the token is
+valid at the third. If the third is wrong, it has expired. The replica has the same inputs, so it cannot get both right, and a clock that was behind from the start leaves no evidence at all.
+A PoP's clock is no witness, because no PoP may invalidate tokens.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,13 +13,16 @@ import (
 
 func TestFastClockPrunesNoValidToken(t *testing.T) {
 	c := newTestClient(t)
-	id := NewTokenID(c.mustCreateToken(formatJoinToken("site", "acme-1")).token)
+	joiner := c.mustCreateToken(formatJoinToken("site", "acme-1"))
+	id := NewTokenID(joiner.token)
 	fastReplica := *c
 	fastReplica.now = new(c.now.Add(defaultJoinTokenLifetime + expiredTokenRetention))
 	fastReplica.mustApply(`operations {put {tenant {name: "initech"}}}`)
-	knownbug.ExpectFailure(t, "journal/bug-fast-clock-prunes-tokens.md", knownbug.Deterministic, func(t require.TestingT) {
-		require.NotNil(t, c.machine.State().FindToken(id))
-	})
+	*fastReplica.now = fastReplica.now.Add(expiredTokenRetention - time.Minute)
+	fastReplica.mustApply(`operations {put {tenant {name: "hooli"}}}`)
+	require.NotNil(t, c.machine.State().FindToken(id))
+	_, err := joiner.joinNode("r", 1, nil)
+	require.NoError(t, err)
 }
 
 func TestSlowClockAcceptsNoExpiredToken(t *testing.T) {

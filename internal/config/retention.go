@@ -45,7 +45,7 @@ func (t *transaction) limitStateSize() *Error {
 	// Pruning reads every token, so only the first audited write of each interval does it.
 	entries := t.base.audit.entries
 	if len(t.auditChanges) > 0 && len(entries) > 0 && entries[len(entries)-1].Time.AsTime().Before(t.now.Truncate(tokenPruneInterval)) {
-		t.pruneExpiredTokens()
+		t.pruneExpiredTokens(t.findPruneCutoff())
 	}
 	if byteCount := t.next.index.totalBytes; byteCount > max(maxConfigurationBytes, t.base.index.totalBytes) {
 		return newError(connect.CodeResourceExhausted, "the configuration would have %d bytes, which exceeds the limit of %d", byteCount, maxConfigurationBytes)
@@ -59,9 +59,23 @@ func (t *transaction) limitStateSize() *Error {
 	return nil
 }
 
-func (t *transaction) pruneExpiredTokens() {
+// findPruneCutoff returns the time of the last write that is expiredTokenRetention old. A token is thus removed only
+// if two writes that far apart have seen it expired, which one forward step of the clock cannot cause.
+func (t *transaction) findPruneCutoff() time.Time {
+	cutoff := t.now.Add(-expiredTokenRetention)
+	if t.base.getRulesVersion() >= thirdReleaseRules {
+		for entry := range t.base.iterateAuditBackward {
+			if !entry.Time.AsTime().After(cutoff) {
+				return entry.Time.AsTime()
+			}
+		}
+	}
+	return cutoff
+}
+
+func (t *transaction) pruneExpiredTokens(cutoff time.Time) {
 	for _, token := range t.next.tokens.Values() {
-		if token.ExpireTime != nil && t.now.Sub(token.ExpireTime.AsTime()) >= expiredTokenRetention {
+		if token.ExpireTime != nil && !token.ExpireTime.AsTime().After(cutoff) {
 			t.next.tokens.Delete(token.Name)
 		}
 	}

@@ -83,9 +83,14 @@ func TestExpiredTokensArePruned(t *testing.T) {
 		c.mustApply(formatPaddedPolicy("acme", writeCount))
 		return c.machine.State().FindToken(id)
 	}
-	require.NotNil(t, findTokenAfter(defaultJoinTokenLifetime+expiredTokenRetention-time.Minute))
+	require.NotNil(t, findTokenAfter(defaultJoinTokenLifetime))
+	require.NotNil(t, findTokenAfter(expiredTokenRetention-time.Minute))
 	undo := c.useFirstRules()
 	require.NotNil(t, findTokenAfter(tokenPruneInterval))
 	undo()
 	require.Nil(t, findTokenAfter(tokenPruneInterval))
+
+	id = NewTokenID(c.mustCreateToken(formatJoinToken("site", "acme-1")).token)
+	c.machine.State().inventory.RulesVersion = secondReleaseRules
+	require.Nil(t, findTokenAfter(defaultJoinTokenLifetime+expiredTokenRetention), "a log of 0.2.0 keeps its results")
 }

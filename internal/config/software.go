@@ -17,7 +17,7 @@ import (
 const secondReleaseRules = 2
 
 // thirdReleaseRules is the rules version of 0.3.0. It adds:
-//   - the retention of results by age, and of older audit entries by actor;
+//   - the retention of results by age, of older audit entries by actor, and of tokens after a step of the clock;
 //   - the deletion of a removed replica's join token, and a lower limit on path_capacity_mbps;
 //   - the order of drains, and no new sites at a PoP whose members are all drained;
 //   - a conflict error that names no object of another tenant.

@@ -80,7 +80,7 @@ func (t *transaction) createTokens(request *vasterlinev1.CreateTokensRequest) *E
 		}
 	}
 	if t.next.tokens.Len() > maxTokens && t.base.getRulesVersion() >= secondReleaseRules {
-		t.pruneExpiredTokens()
+		t.pruneExpiredTokens(t.now.Add(-expiredTokenRetention))
 	}
 	if t.next.tokens.Len() > maxTokens {
 		return newCountError(vasterlinev1.KindToken, maxTokens)

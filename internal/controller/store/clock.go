@@ -43,7 +43,30 @@ func (s *Store) tickClock() {
 	}
 }
 
-// ReadClock returns the median of the wall clocks of this replica and of the voters that it has heard since its start.
+func estimateClocks(members []MemberStatus) map[uint64]int64 {
+	unixTimesNs := map[uint64]int64{}
+	for _, member := range members {
+		if member.clock != (clockSample{}) {
+			unixTimesNs[member.ID] = member.clock.estimateUnixTimeNs()
+		}
+	}
+	return unixTimesNs
+}
+
+// adoptPeerClocks takes from origin the clocks of the members that this process has not heard, so that
+// a member which is down still breaks a tie after a restart.
+func (s *Store) adoptPeerClocks(origin *hello) {
+	for id, unixTimeNs := range origin.PeerUnixTimesNs {
+		if p := s.peers[id]; p != nil && p.clock == (clockSample{}) {
+			p.clock = clockSample{unixTimeNs, origin.clock.takenAt}
+			if now := s.readWallClock(); p.clock.computeOffset(now).Abs() < clockTolerance {
+				p.clock = clockSample{now.UnixNano(), time.Now()} // Otherwise each restart would add a network delay.
+			}
+		}
+	}
+}
+
+// ReadClock returns the median of the wall clocks of this replica and of the voters that it or a peer has heard.
 // For an even count, it returns both middle values: either may be the correct one.
 func (s *Store) ReadClock() (earliest, latest time.Time) {
 	now, offsets := s.readWallClock(), []time.Duration{0}

@@ -23,9 +23,20 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 			requireClock(1, 0, 0)
 			requireClock(2, 0, 0)
 
-			c.killReplicas(2)
-			c.startReplicas(2)
-			c.waitForLeader(1, 2)
+			restartReplicas := func(ids ...uint64) {
+				c.killReplicas(ids...)
+				c.startReplicas(ids...)
+				c.getReplica(1).clockOffset.Store(int64(offset))
+				time.Sleep(time.Second)
+				c.waitForLeader(1, 2)
+			}
+			for _, id := range []uint64{2, 1} { // The other replica passes the sample on.
+				restartReplicas(id)
+				requireClock(1, 0, 0)
+				requireClock(2, 0, 0)
+			}
+
+			restartReplicas(1, 2)
 			requireClock(2, min(offset, 0), max(offset, 0))
 			c.getReplica(1).clockOffset.Store(0)
 			time.Sleep(time.Second)

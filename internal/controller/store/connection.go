@@ -44,6 +44,8 @@ type hello struct {
 	// UnixTimeNs is the sender's wall clock when it wrote the hello. Both sides keep it in clock.
 	UnixTimeNs int64 `json:"unix_time_ns,omitempty"`
 	clock      clockSample
+	// PeerUnixTimesNs has the sender's estimates of the other members' clocks at that moment, by ID.
+	PeerUnixTimesNs map[uint64]int64 `json:"peer_unix_times_ns,omitempty"`
 	// ExpectsBootID is false from version 0.2.0, which takes any reply for a failure.
 	ExpectsBootID bool `json:"expects_boot_id,omitempty"`
 }
@@ -69,6 +71,7 @@ type frame struct {
 	header  frameHeader
 	message *raftpb.Message // nil in the periodic frame between every two members
 	summary *logSummary     // sent in the preceding hello; nil from version 0.1.0
+	members []MemberStatus  // their clocks are sent in that hello
 }
 
 // sender maintains one outgoing connection.
@@ -181,6 +184,7 @@ func (w *frameWriter) writeFrame(current *hello, f frame) error {
 		w.lastHello, w.lastSummary = current, f.summary
 		complete := *current
 		complete.Summary, complete.UnixTimeNs = f.summary, current.clock.estimateUnixTimeNs()
+		complete.PeerUnixTimesNs = estimateClocks(f.members)
 		if err := w.chain.writeRecord(w.writer, recordHello, encodeJSON(complete)); err != nil {
 			return err
 		}

@@ -162,7 +162,9 @@ func (s *Store) sendFrame(p *peer, message *raftpb.Message) bool {
 	if isBulkMessage(message) {
 		connection = p.bulk
 	}
-	return p.canSendMessage(message) && connection.enqueueFrame(frame{message: message, summary: p.sentSummary, header: s.buildFrameHeader(p.member.ID)})
+	return p.canSendMessage(message) && connection.enqueueFrame(frame{
+		message: message, summary: p.sentSummary, members: s.Status().Members, header: s.buildFrameHeader(p.member.ID),
+	})
 }
 
 func (s *Store) buildFrameHeader(recipientID uint64) frameHeader {
@@ -218,6 +220,7 @@ func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 		}
 		p.receiveSummary(received.summary)
 		p.header, p.clock, p.lastContact = received.header, origin.clock, time.Now()
+		s.adoptPeerClocks(origin)
 	}
 	s.checkPeerRecord(p, received.header)
 	if message == nil {
