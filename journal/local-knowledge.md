@@ -37,13 +37,13 @@ and the first update took 2.4 s, where the promise is 2 s.
 
 | Option | Verdict |
 | --- | --- |
-| Followers hand out committed revisions | Not built. The last follower need not know of the commit, and it does not help if all replicas stop. |
+| Followers hand out committed revisions | Not sufficient: it does not help if all replicas stop. |
 | Faster elections | They cannot be bounded, since a dial alone may take 1.35 s. |
 | Wait for the regular round | It adds up to 200 ms and a report interval to each write. |
 | Send the revision to the nearest PoP at once, and wait for its receipt | Chosen. PoPs pass it on without the controller. |
 
-Writes must also succeed while no PoP is reachable, so the wait ends in a check of the majority. One case remains: all PoPs are cut off at
-the acknowledgement, and the leader fails just as they return.
+Writes must also succeed while no PoP is reachable, so the wait ends in a check of the majority. If the leader then fails just as they return,
+[the followers hand out the revision](bug-acknowledged-before-any-pop.md#no-pop-at-the-acknowledgement).
 
 In six random scenarios before and after, the median write took 1 to 12 ms longer, of about 370. The first version made every PoP pull from the nearest one,
 which was always ahead: at 50 writes a second, control traffic between 12 PoPs rose from 2.6 Mbit/s to 3.4, 3.5 and 4.6. A PoP now announces a revision from

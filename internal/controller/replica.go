@@ -96,12 +96,21 @@ func New(options Options) (*Replica, error) {
 		FindMember: func(nodeID uint64) wire.MemberID {
 			return r.machine.State().FindMemberByNodeID(nodeID)
 		},
-		Cluster: r.store,
-		Planner: reportSplitter{r.planner, &r.Monitor},
-		Logger:  options.Logger,
+		FindLeaderlessVersion: r.findLeaderlessVersion,
+		Cluster:               r.store,
+		Planner:               reportSplitter{r.planner, &r.Monitor},
+		Logger:                options.Logger,
 	})
 	options.Registerer.MustRegister(r.store, r.planner, r.publisher, r.endpoint, networkCollector{r.getNetworkSources()})
 	return r, nil
+}
+
+func (r *Replica) findLeaderlessVersion() (_ wire.ConfigVersion, term uint64) {
+	term, state := r.store.FindLeaderlessTerm(), r.machine.State()
+	if term == 0 || state.IsRestorePending() {
+		return wire.ConfigVersion{}, 0
+	}
+	return wire.ConfigVersion{Generation: uint8(state.Generation()), Revision: state.Revision()}, term
 }
 
 func (r *Replica) openStore() (*store.Store, error) {

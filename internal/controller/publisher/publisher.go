@@ -61,9 +61,12 @@ type Options struct {
 	Config    ConfigSource
 	// FindMember returns the member of a PoP whose current identity has nodeID, or the zero value.
 	FindMember func(nodeID uint64) wire.MemberID
-	Cluster    Cluster
-	Planner    Planner
-	Logger     *slog.Logger
+	// FindLeaderlessVersion returns the committed version and its term while the replica knows no leader, and
+	// may publish that version. Otherwise it returns zero values.
+	FindLeaderlessVersion func() (_ wire.ConfigVersion, term uint64)
+	Cluster               Cluster
+	Planner               Planner
+	Logger                *slog.Logger
 }
 
 // Publisher serves the PoPs of one replica. It is a prometheus.Collector.

@@ -41,7 +41,7 @@ func (s *session) sendPublication(latest *publication, confirmationID uint64) er
 		return nil
 	}
 	if latest == nil {
-		return errors.Join(s.sendLeadership(store.Leadership{}), s.sendReplicaHints())
+		return errors.Join(s.sendLeadership(store.Leadership{}), s.sendReplicaHints(), s.relayConfig())
 	}
 	err := s.sendLeadership(latest.leadership)
 	state := s.subscriber.Load()

@@ -62,15 +62,17 @@ type session struct {
 	expectsSnapshot atomic.Bool
 	confirmationID  atomic.Uint64
 	needsReceipt    atomic.Bool
+	heldVersion     atomic.Pointer[controlv1.ConfigVersion]
 	// receiptAt is guarded by Publisher.mutex.
 	receiptAt time.Time
 	// pendingTraces maps the ID of each TraceCommand to the channel for its result.
 	pendingTraces sync.Map
 
 	// Only the sender uses these.
-	announced   store.Leadership
-	sentHints   *controlv1.ControllerMessage
-	certificate *x509.Certificate
+	announced      store.Leadership
+	sentHints      *controlv1.ControllerMessage
+	certificate    *x509.Certificate
+	relayedVersion wire.ConfigVersion
 }
 
 // subscriber is the state that a PoP has once it has processed everything sent in term.
@@ -179,6 +181,7 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		if !s.isEnrolled.Load() {
 			continue
 		}
+		s.handleHeldVersion(message.GetHeldVersion())
 		if s.getPublication() == nil {
 			s.wakeSender() // Nothing else tells a follower's sender that the members have changed.
 		}
@@ -189,9 +192,6 @@ func (s *session) receiveMessages(ctx context.Context) error {
 		}
 		if id := message.ConfirmationId; id != 0 && s.confirmationID.Swap(id) != id {
 			s.wakeSender()
-		}
-		if held := message.GetHeldVersion(); held.GetRevision() != 0 {
-			s.handleReceipt(wire.NewConfigVersion(held))
 		}
 		if result := message.GetTraceResult(); result != nil {
 			s.handleTraceResult(result)

@@ -30,6 +30,16 @@ func (s *Store) publishCluster() {
 	}
 }
 
+// FindLeaderlessTerm returns the term of the last committed entry if this replica has no leader, and no
+// evidence that its state is rolled back. Otherwise it returns 0.
+func (s *Store) FindLeaderlessTerm() uint64 {
+	state, cluster := s.Status().State, s.committedCluster.Load()
+	if state != StateElecting && state != StateNoMajority || cluster.Fence != nil || len(s.listPendingHighWaterMarks()) > 0 {
+		return 0
+	}
+	return cluster.History.Last.Term
+}
+
 // ObserveHighWaterMark makes every unanswered read and unsent write on this replica pass CheckHighWaterMark first.
 func (s *Store) ObserveHighWaterMark(observed HighWaterMark) {
 	s.highWaterMarkMutex.Lock()

@@ -100,6 +100,21 @@ func (s *session) sendReceipts(ctx context.Context) error {
 	}
 }
 
+// applyRelayedConfig takes a committed revision from a replica that has no leader. If it does not fit, the next leader sends it.
+func (s *session) applyRelayedConfig(message *controlv1.ControllerMessage) {
+	held := s.GetConfig()
+	if wire.NewConfigVersion(message.ConfigBase) != held.Version() {
+		return
+	}
+	next, err := held.ApplyUpdate(message.Config)
+	if err == nil {
+		err = s.AdoptConfig(next)
+	}
+	if err != nil {
+		s.logger.Warn("cannot apply a revision from a replica without a leader", "revision", message.Config.Revision, "error", err)
+	}
+}
+
 // applyLeaderConfig follows the leader's sequence of updates in s.leaderConfig, because a peer may
 // have taken the node further. The connection authenticates the leader.
 func (s *session) applyLeaderConfig(message *controlv1.ControllerMessage) error {

@@ -44,6 +44,7 @@ type testCluster struct {
 	isIsolated, isRevoked    [256]atomic.Bool
 	sentBytes, receivedBytes [256]atomic.Int64
 	isFirstProviderDown      atomic.Bool
+	isLeaderless             atomic.Bool
 	lastHighWaterMark        atomic.Pointer[store.HighWaterMark]
 	lastWrite                atomic.Pointer[store.WriteID]
 	firstRevision            atomic.Uint64
@@ -117,6 +118,15 @@ func (c *testCluster) GetLastWrite() store.WriteID {
 	return *cmp.Or(c.lastWrite.Load(), &store.WriteID{})
 }
 
+func (c *testCluster) findLeaderlessVersion() (_ wire.ConfigVersion, term uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isLeaderless.Load() {
+		return wire.ConfigVersion{}, 0
+	}
+	return wire.ConfigVersion{Revision: uint64(len(c.sites))}, 1
+}
+
 func (c *testCluster) Members() []store.Member {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -188,6 +198,7 @@ func (c *testCluster) addReplica() *testReplica {
 	replica := &testReplica{}
 	replica.Publisher = publisher.New(publisher.Options{
 		Authority: c.authority, Config: c, FindMember: c.findMember, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
+		FindLeaderlessVersion: c.findLeaderlessVersion,
 	})
 	replica.stop = c.startProcess(endpoint, func(ctx context.Context) {
 		assert.NoError(c.t, replica.Serve(ctx, endpoint.Listen(transport.ProtocolPoP)))

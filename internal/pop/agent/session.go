@@ -46,7 +46,7 @@ type session struct {
 	subscriptions chan *controlv1.Subscription
 	// replies passes the sender the answers to commands.
 	replies chan *controlv1.PopMessage
-	// leadership is guarded by Agent.mutex.
+	// leadership is nil unless the replica has announced one. Only the receiver writes it, under Agent.mutex.
 	leadership *controlv1.Leadership
 	// leaderConfig is the base of the leader's next update, and subscribedVersion the latest that the
 	// PoP had held when it subscribed. Only the receiver uses them.
@@ -166,6 +166,10 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 		held := s.answerConfigQuery(message.ConfigQuery)
 		return sendValue(ctx, s.replies, &controlv1.PopMessage{Kind: &controlv1.PopMessage_HeldConfig{HeldConfig: held}})
 	}
+	if message.Config != nil && s.leadership == nil {
+		s.applyRelayedConfig(message)
+		return nil
+	}
 	if message.Leadership == nil {
 		if err := s.applyUpdate(message); err != nil || len(message.Replicas) == 0 {
 			return err
@@ -195,7 +199,7 @@ func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
 func (s *session) releaseLeader() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.leader == s {
+	if s.leadership = nil; s.leader == s {
 		s.leader = nil
 	}
 }
