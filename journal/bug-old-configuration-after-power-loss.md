@@ -17,6 +17,9 @@ cannot be seen on the host.
 Waiting a bounded time for the sync would gain nothing either. The PoP would then lose power before it applies the update, and restart with the same
 disk and the same old configuration. What remains is the limit of every isolated PoP: it cannot hear of a change.
 
+A second model checked this. Until a sync ends, the disk may be the same as if the update had never arrived, and that PoP must forward on its stored configuration. So the
+only alternative is never to apply an update before its sync ends, and a hung disk would then block revocations without limit.
+
 **Cost.** Two syncs per update, in the background.
 
 **Tests.** `TestUpdateIsSyncedWithoutDelay`, `TestSuspensionThatStopsTheMonotonicClockClosesGate`, and for the open part

@@ -14,6 +14,8 @@ also stops later starts, when the restored replica may be unreachable, and an of
 A later tester restored a replica that had been replaced since the backup. It took its former ID, so the old replicas' dials failed before they sent a frame.
 A replica that finds another ID at a member's address now sends that one a hello.
 
+Their error advised emptying the data directory, after which they waited forever, because they were no members. It now names the erasure and `replica add`.
+
 **Limit.** An old majority that reaches neither the restored replica, at the address of a member, nor a PoP of the new generation cannot
 know of the restore.
 

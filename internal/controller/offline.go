@@ -121,7 +121,7 @@ func ConfirmFiles(settings *nodeconfig.Controller) (wasCopy bool, _ error) {
 	if _, err := loadCredentials(settings); err != nil {
 		return false, err
 	}
-	return store.ConfirmFiles(getDirectories(settings))
+	return store.ConfirmFiles(getDirectories(settings), newMember(settings, 0).Addresses)
 }
 
 func loadCredentials(settings *nodeconfig.Controller) (*pki.Credentials, error) {

@@ -48,7 +48,7 @@ func TestRestoreFromSurvivorRebuildsTheCluster(t *testing.T) {
 			c.startReplicas(id)
 			require.NoError(t, c.getReplica(1).AddMember(t.Context(), newTestMember(id)))
 			<-c.getReplica(id).exited
-			require.ErrorContains(t, c.getReplica(id).runErr, "empty its data directory")
+			require.ErrorContains(t, c.getReplica(id).runErr, "join it with a token from `vasterline replica add`")
 			c.eraseDirectories(c.getDirectories(id).Data)
 			c.joinReplica(1, id)
 		}

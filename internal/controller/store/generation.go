@@ -53,8 +53,9 @@ func (s *Store) checkGeneration(generation generationID) bool {
 }
 
 func (s *Store) newSupersededError(generation generationID) error {
-	return fmt.Errorf("the cluster was restored to %s, but this replica has %s: to rejoin, empty its data directory %s",
-		generation.formatGeneration(), s.marker.formatGeneration(), s.options.Directories.Data)
+	return fmt.Errorf("the cluster was restored to %s, but this replica has %s: to rejoin, delete its configuration file, %s and %s, "+
+		"and join it with a token from `vasterline replica add`",
+		generation.formatGeneration(), s.marker.formatGeneration(), s.options.Directories.Data, s.options.Directories.Credentials)
 }
 
 // checkSuperseded fails if an earlier process has learned of a restore.

@@ -28,7 +28,7 @@ func TestReplicasFromBeforeARestoreStopPermanently(t *testing.T) {
 		for _, id := range []uint64{1, 2} {
 			<-c.getReplica(id).exited
 			_, err := Open(c.getReplica(id).options)
-			require.ErrorContains(t, err, "empty its data directory")
+			require.ErrorContains(t, err, "join it with a token from `vasterline replica add`")
 			require.ErrorIs(t, WriteOfflineBackup(c.getDirectories(id), &listMachine{}, io.Discard), ErrIncompleteBackup)
 		}
 		require.EqualValues(t, 2, c.restoreReplica(1, backup.Bytes()))
@@ -46,7 +46,7 @@ func (c *testCluster) requireSuperseded(ids ...uint64) {
 		c.waitForState(id, StateStopped)
 		<-c.getReplica(id).exited
 		_, err := Open(c.getReplica(id).options)
-		require.ErrorContains(c.t, err, "empty its data directory")
+		require.ErrorContains(c.t, err, "join it with a token from `vasterline replica add`")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,6 +56,18 @@ type marker struct {
 	FileID string `json:"file_id,omitempty"`
 	// SequenceFileID identifies the sequenceFile beside that file.
 	SequenceFileID string `json:"sequence_file_id,omitempty"`
+	// Addresses are those of the replica's last start.
+	Addresses []string `json:"addresses,omitempty"`
+}
+
+// setAddresses turns the marker into a copy if the replica keeps none of its addresses. A clone of its volume
+// has the same FileID, and a peer that cannot reach the original would dial the clone and count its votes.
+func (m *marker) setAddresses(addresses []string) {
+	isKept := func(address string) bool { return slices.Contains(addresses, address) }
+	if len(m.Peers) > 0 && len(m.Addresses) > 0 && !slices.ContainsFunc(m.Addresses, isKept) {
+		m.FileID = overwrittenFileID
+	}
+	m.Addresses = addresses
 }
 
 func newMarker(generation generationID) marker {

@@ -34,7 +34,7 @@ func (s *Store) checkMarker() error {
 		}
 		s.disk.clearMemory()
 	}
-	if s.isMarkerCopied() {
+	if s.marker.setAddresses(s.options.Addresses); s.isMarkerCopied() {
 		s.options.Logger.Warn(unconfirmedCopyMessage)
 	}
 	if s.updatePosition(); !s.hasLostData() {

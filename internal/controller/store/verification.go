@@ -11,7 +11,7 @@ import (
 const unknownMemberTimeout = 7 * time.Second
 
 // unconfirmedCopyMessage is for the log and for refusals.
-const unconfirmedCopyMessage = "this replica's files are a copy, and the other replicas have not confirmed that it is current; " +
+const unconfirmedCopyMessage = "this replica's files are a copy or all its addresses are new, and the other replicas have not confirmed that it is current; " +
 	"if the files of every replica were moved, and are not from a backup, stop one and run `vasterline controller confirm-files` on its host"
 
 // verification decides when a replica votes after a start. Its marker may have been rolled back unnoticed, or be
@@ -70,14 +70,14 @@ func (s *Store) canVerifyCopy() bool {
 }
 
 // ConfirmFiles declares that the files of a stopped replica are its newest ones, so that they no longer count
-// as a copy. It reports whether they did.
-func ConfirmFiles(directories Directories) (wasCopy bool, _ error) {
+// as a copy. It reports whether they did. addresses are as in Options.
+func ConfirmFiles(directories Directories, addresses []string) (wasCopy bool, _ error) {
 	d, stored, err := openDisk(directories)
 	if err != nil {
 		return false, err
 	}
 	defer d.close()
-	if !d.isCopy(stored) {
+	if stored.setAddresses(addresses); !d.isCopy(stored) {
 		return false, nil
 	}
 	stored.FileID = d.markerFileID

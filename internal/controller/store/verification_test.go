@@ -185,6 +185,51 @@ func TestCopiesDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
+// The clone runs after the original, because the harness has one process for each ID. Replica 1 cannot see the difference.
+func TestCloneAtNewAddressesFormsNoSecondMajority(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.addresses.Store(uint64(2), newTestMember(2).Addresses)
+		c.killReplicas(2)
+		c.startReplicas(2)
+		c.waitForLeader()
+		time.Sleep(2 * retryInterval)
+		installClone := c.copyFiles(c.getMarkerPath(2), c.getLogPath(2))
+		c.cutBothWays(1, 2, 3)
+		c.waitForLeader(2, 3)
+		c.writeValues(2, "a")
+		c.killReplicas(2)
+		installClone()
+		c.addresses.Store(uint64(2), []string{"new-address"})
+		c.healPartitions()
+		c.cutBothWays(3, 1, 2)
+		c.leaderships.Clear()
+		c.startReplicas(2)
+		c.requireRefusals(1, 2)
+		c.healPartitions()
+		c.requireValues(c.ids, "a")
+	})
+}
+
+func TestReplicaAtNewAddressesNeedsAConfirmationWhileAPeerIsDown(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		for _, addresses := range [][]string{newTestMember(2).Addresses, {"new-address"}} {
+			c.waitForLeader()
+			c.writeValues(1, addresses[0])
+			c.killReplicas(2)
+			c.addresses.Store(uint64(2), addresses)
+			c.startReplicas(2)
+		}
+		c.killReplicas(3)
+		c.requireRefusals(2)
+		c.killReplicas(2)
+		wasCopy, err := ConfirmFiles(c.getDirectories(2), c.getAddresses(2))
+		require.NoError(t, err)
+		require.True(t, wasCopy)
+		c.startReplicas(2)
+		c.requireValues([]uint64{1, 2}, "address-2", "new-address")
+	})
+}
+
 func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 	for replicaCount := 1; replicaCount <= 5; replicaCount++ {
 		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(t *testing.T, c *testCluster) {
@@ -199,7 +244,7 @@ func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 			confirmed := append(followers, leader)[0] // The one with the longest log need not be confirmed.
 			c.killReplicas(confirmed)
 			for _, expected := range []bool{true, false} {
-				wasCopy, err := ConfirmFiles(c.getDirectories(confirmed))
+				wasCopy, err := ConfirmFiles(c.getDirectories(confirmed), nil)
 				require.NoError(t, err)
 				require.Equal(t, expected, wasCopy)
 			}
