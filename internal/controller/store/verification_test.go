@@ -187,7 +187,7 @@ func TestCopiesDoNotVouchForEachOther(t *testing.T) {
 
 // The clone runs after the original, because the harness has one process for each ID. Replica 1 cannot see the difference.
 func TestCloneAtNewAddressesFormsNoSecondMajority(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
 		c.addresses.Store(uint64(2), newTestMember(2).Addresses)
 		c.killReplicas(2)
 		c.startReplicas(2)
