@@ -96,21 +96,33 @@ func New(options Options) (*Replica, error) {
 		FindMember: func(nodeID uint64) wire.MemberID {
 			return r.machine.State().FindMemberByNodeID(nodeID)
 		},
-		FindLeaderlessVersion: r.findLeaderlessVersion,
-		Cluster:               r.store,
-		Planner:               reportSplitter{r.planner, &r.Monitor},
-		Logger:                options.Logger,
+		FindCommittedVersion: r.findCommittedVersion,
+		Cluster:              r.store,
+		Planner:              reportSplitter{r.planner, &r.Monitor},
+		Logger:               options.Logger,
 	})
 	options.Registerer.MustRegister(r.store, r.planner, r.publisher, r.endpoint, networkCollector{r.getNetworkSources()})
 	return r, nil
 }
 
-func (r *Replica) findLeaderlessVersion() (_ wire.ConfigVersion, term uint64) {
-	term, state := r.store.FindLeaderlessTerm(), r.machine.State()
+func (r *Replica) findCommittedVersion() publisher.CommittedVersion {
+	term, state := r.store.FindCommittedTerm(), r.machine.State()
 	if term == 0 || state.IsRestorePending() {
-		return wire.ConfigVersion{}, 0
+		return publisher.CommittedVersion{}
 	}
-	return wire.ConfigVersion{Generation: uint8(state.Generation()), Revision: state.Revision()}, term
+	version := wire.ConfigVersion{Generation: uint8(state.Generation()), Revision: state.Revision()}
+	return publisher.CommittedVersion{ConfigVersion: version, Term: term, HasLeader: r.store.Status().IsServing()}
+}
+
+func (r *Replica) getPoPContact() store.PoPContact {
+	switch count := len(r.publisher.ListSoftware()); {
+	case count == 0:
+		return store.NoPoPs
+	case count <= len(r.machine.State().ListPoPNodes())/2:
+		return store.SomePoPs
+	default:
+		return store.MostPoPs
+	}
 }
 
 func (r *Replica) openStore() (*store.Store, error) {
@@ -129,6 +141,7 @@ func (r *Replica) openStore() (*store.Store, error) {
 		},
 		OnLeadership:         r.runLeader,
 		HasAllHighWaterMarks: r.areAllPoPsConnected,
+		GetPoPContact:        r.getPoPContact,
 		ReadWallClock:        r.options.ReadWallClock,
 		Logger:               r.options.Logger,
 	})

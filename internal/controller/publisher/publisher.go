@@ -61,12 +61,11 @@ type Options struct {
 	Config    ConfigSource
 	// FindMember returns the member of a PoP whose current identity has nodeID, or the zero value.
 	FindMember func(nodeID uint64) wire.MemberID
-	// FindLeaderlessVersion returns the committed version and its term while the replica knows no leader, and
-	// may publish that version. Otherwise it returns zero values.
-	FindLeaderlessVersion func() (_ wire.ConfigVersion, term uint64)
-	Cluster               Cluster
-	Planner               Planner
-	Logger                *slog.Logger
+	// FindCommittedVersion returns the zero value if the replica may publish nothing.
+	FindCommittedVersion func() CommittedVersion
+	Cluster              Cluster
+	Planner              Planner
+	Logger               *slog.Logger
 }
 
 // Publisher serves the PoPs of one replica. It is a prometheus.Collector.
@@ -87,6 +86,8 @@ type Publisher struct {
 	// publication is nil unless this replica leads.
 	publication *publication
 	receipts    receipts
+	// overdueVersion is the latest that no PoP has confirmed within relayDelay.
+	overdueVersion wire.ConfigVersion
 }
 
 // publication is the immutable state that sessions bring their PoPs to.
@@ -121,6 +122,7 @@ func (p *Publisher) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	goroutines.Go(func() { p.watchConfig(ctx) })
 	goroutines.Go(func() { p.requestReceipts(ctx) })
+	goroutines.Go(func() { p.watchReceipts(ctx) })
 	for {
 		conn, err := listener.Accept()
 		if err != nil {

@@ -69,10 +69,10 @@ type session struct {
 	pendingTraces sync.Map
 
 	// Only the sender uses these.
-	announced      store.Leadership
-	sentHints      *controlv1.ControllerMessage
-	certificate    *x509.Certificate
-	relayedVersion wire.ConfigVersion
+	announced   store.Leadership
+	sentHints   *controlv1.ControllerMessage
+	certificate *x509.Certificate
+	lastRelay   [2]wire.ConfigVersion // base and target
 }
 
 // subscriber is the state that a PoP has once it has processed everything sent in term.

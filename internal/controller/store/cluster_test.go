@@ -72,10 +72,11 @@ type testReplica struct {
 	exited   chan struct{}
 	runErr   error // valid after exited
 
-	syncDelay   atomic.Int64 // a time.Duration
-	clockOffset atomic.Int64 // a time.Duration
-	syncErr     atomic.Pointer[error]
-	isLeading   atomic.Bool
+	syncDelay       atomic.Int64 // a time.Duration
+	clockOffset     atomic.Int64 // a time.Duration
+	syncErr         atomic.Pointer[error]
+	isLeading       atomic.Bool
+	reportedContact atomic.Uint32 // a PoPContact
 	// The log file as of its last sync, and the index of the snapshot that it starts with.
 	syncedLog           os.FileInfo
 	syncedSnapshotIndex uint64
@@ -179,6 +180,7 @@ func (c *testCluster) startReplicas(ids ...uint64) {
 			Logger:               slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id),
 			HasAllHighWaterMarks: func() bool { return !c.options.hasPoP || r.getHighestHighWaterMark() != HighWaterMark{} },
 			ReadWallClock:        func() time.Time { return time.Now().Add(time.Duration(r.clockOffset.Load())) },
+			GetPoPContact:        func() PoPContact { return PoPContact(r.reportedContact.Load()) },
 			IsRejection:          func(result any) bool { return result == nil },
 			OnLeadership: func(ctx context.Context, leadership Leadership) {
 				_, isDuplicate := c.leaderships.LoadOrStore(leadership, id)

@@ -41,6 +41,7 @@ type hello struct {
 	IsUnconfirmedCopy bool        `json:"is_unconfirmed_copy,omitempty"`
 	Addresses         []string    `json:"addresses,omitempty"`
 	ProbeReport       probeReport `json:"probe_report"`
+	PoPContact        PoPContact  `json:"pop_contact,omitempty"`
 	// UnixTimeNs is the sender's wall clock when it wrote the hello. Both sides keep it in clock.
 	UnixTimeNs int64 `json:"unix_time_ns,omitempty"`
 	clock      clockSample
@@ -54,7 +55,7 @@ func (s *Store) storeHello(members membership) {
 	s.hello.Store(&hello{
 		BootID: s.bootID, generationID: s.marker.generationID, Membership: members, Software: s.options.Software,
 		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport, ExpectsBootID: true,
-		clock: clockSample{s.readWallClock().UnixNano(), time.Now()},
+		PoPContact: s.popContact, clock: clockSample{s.readWallClock().UnixNano(), time.Now()},
 	})
 }
 

@@ -30,11 +30,11 @@ func (s *Store) publishCluster() {
 	}
 }
 
-// FindLeaderlessTerm returns the term of the last committed entry if this replica has no leader, and no
-// evidence that its state is rolled back. Otherwise it returns 0.
-func (s *Store) FindLeaderlessTerm() uint64 {
-	state, cluster := s.Status().State, s.committedCluster.Load()
-	if state != StateElecting && state != StateNoMajority || cluster.Fence != nil || len(s.listPendingHighWaterMarks()) > 0 {
+// FindCommittedTerm returns the term of the last committed entry, or 0 if this replica's state may be rolled back.
+func (s *Store) FindCommittedTerm() uint64 {
+	status, cluster := s.Status(), s.committedCluster.Load()
+	isIntact := status.IsServing() || status.State == StateElecting || status.State == StateNoMajority
+	if !isIntact || cluster.Fence != nil || len(s.listPendingHighWaterMarks()) > 0 {
 		return 0
 	}
 	return cluster.History.Last.Term

@@ -37,6 +37,7 @@ type peer struct {
 	software    *vasterlinev1.Software
 	header      frameHeader // the latest on the control connection
 	clock       clockSample // also from there, because a large entry can delay a hello on the other
+	popContact  PoPContact  // likewise
 	lastContact time.Time
 	lastResend  time.Time
 	progress    progress
@@ -219,7 +220,7 @@ func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 			s.updateSummary(p)
 		}
 		p.receiveSummary(received.summary)
-		p.header, p.clock, p.lastContact = received.header, origin.clock, time.Now()
+		p.header, p.clock, p.popContact, p.lastContact = received.header, origin.clock, origin.PoPContact, time.Now()
 		s.adoptPeerClocks(origin)
 	}
 	s.checkPeerRecord(p, received.header)

@@ -70,6 +70,10 @@ type Store struct {
 	lastProbe   position
 	probeReport probeReport
 
+	popContact PoPContact
+	// bestPoPContactTime is the last time at which this replica did not lead, or no peer reached more PoPs.
+	bestPoPContactTime time.Time
+
 	verification
 	election
 	requests
@@ -161,7 +165,7 @@ func (s *Store) Run(ctx context.Context) error {
 	s.workers.Go(s.acceptConnections)
 	defer context.AfterFunc(ctx, func() { s.postEvent(s.beginShutdown) })()
 
-	s.startTime = time.Now()
+	s.startTime, s.bestPoPContactTime = time.Now(), time.Now()
 	s.election = election{timerStart: time.Now(), lastLeaderTerm: s.marker.Floor.Term}
 	s.updatePeers(s.cluster.Membership)
 	s.runEventLoop(machineTasks)
@@ -226,6 +230,7 @@ func (s *Store) handleTick(tickCount int) {
 	}
 	if tickCount%int(retryInterval/tickInterval) == 0 {
 		s.promoteLearner()
+		s.tickPoPContact()
 		if s.hasUnsavedRecords {
 			s.hasUnsavedRecords, s.nextBatch.isMarkerDirty = false, true
 		}

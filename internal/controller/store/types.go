@@ -96,8 +96,8 @@ type HighWaterMark struct {
 // WriteID identifies a committed write, and with it all earlier ones.
 type WriteID entryID
 
-// Options configures a replica. IsRejection, Software, IsCompatible, Addresses, OnLeadership, HasAllHighWaterMarks and
-// ReadWallClock are optional.
+// Options configures a replica. IsRejection, Software, IsCompatible, Addresses, OnLeadership, HasAllHighWaterMarks,
+// GetPoPContact and ReadWallClock are optional.
 type Options struct {
 	ID          uint64
 	Directories Directories
@@ -121,6 +121,8 @@ type Options struct {
 	OnLeadership func(context.Context, Leadership)
 	// HasAllHighWaterMarks reports whether every PoP has been passed to ObserveHighWaterMark. It must not block.
 	HasAllHighWaterMarks func() bool
+	// GetPoPContact must not block.
+	GetPoPContact func() PoPContact
 	// ReadWallClock replaces time.Now in ReadClock.
 	ReadWallClock func() time.Time
 	Logger        *slog.Logger

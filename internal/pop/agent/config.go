@@ -83,6 +83,12 @@ func (a *Agent) updateNode(encoded *controlv1.SignedConfig) error {
 	return nil
 }
 
+// requestReceipts requires a.mutex.
+func (a *Agent) requestReceipts() {
+	close(a.receiptRequested)
+	a.receiptRequested = make(chan struct{})
+}
+
 // sendReceipts lets the replica acknowledge the writes that this PoP holds.
 func (s *session) sendReceipts(ctx context.Context) error {
 	for {
@@ -100,7 +106,7 @@ func (s *session) sendReceipts(ctx context.Context) error {
 	}
 }
 
-// applyRelayedConfig takes a committed revision from a replica that has no leader. If it does not fit, the next leader sends it.
+// applyRelayedConfig takes a committed revision from a replica that does not lead. If it does not fit, the next receipt corrects its base.
 func (s *session) applyRelayedConfig(message *controlv1.ControllerMessage) {
 	held := s.GetConfig()
 	if wire.NewConfigVersion(message.ConfigBase) != held.Version() {
@@ -111,7 +117,7 @@ func (s *session) applyRelayedConfig(message *controlv1.ControllerMessage) {
 		err = s.AdoptConfig(next)
 	}
 	if err != nil {
-		s.logger.Warn("cannot apply a revision from a replica without a leader", "revision", message.Config.Revision, "error", err)
+		s.logger.Warn("cannot apply a revision from a follower", "revision", message.Config.Revision, "error", err)
 	}
 }
 

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // The PoP reaches a follower, which has the revision.
@@ -24,5 +27,32 @@ func TestPoPThatReturnsDuringAnElectionGetsTheLastRevision(t *testing.T) {
 		cluster.replicas[1].Lead(t.Context(), store.Leadership{Term: 2})(newTables(2, 1))
 		time.Sleep(time.Second)
 		requireState(t, pop, 3, 2, 1)
+	})
+}
+
+func TestFollowerDeliversRevisionsWhileTheLeaderReachesNoPoP(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+		cluster.isIsolated[firstReplicaID].Store(true)
+		for revision := uint64(2); revision < 20; revision++ {
+			cluster.addSite()
+			require.True(t, cluster.replicas[1].WaitForReceipt(t.Context(), wire.ConfigVersion{Revision: revision}))
+			requireState(t, pop, int64(revision), 1, 1)
+		}
+	})
+}
+
+func TestFollowerSendsNoRevisionThatTheLeaderDelivers(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, _ *testPoP) {
+		measureSentBytes := func(replicaIndex int) int64 {
+			before := cluster.sentBytes[firstReplicaID+replicaIndex].Load()
+			for range 10 {
+				for range 500 {
+					cluster.addSite()
+				}
+				time.Sleep(time.Second)
+			}
+			return cluster.sentBytes[firstReplicaID+replicaIndex].Load() - before
+		}
+		require.Less(t, measureSentBytes(1), measureSentBytes(0)/20)
 	})
 }

@@ -118,13 +118,10 @@ func (c *testCluster) GetLastWrite() store.WriteID {
 	return *cmp.Or(c.lastWrite.Load(), &store.WriteID{})
 }
 
-func (c *testCluster) findLeaderlessVersion() (_ wire.ConfigVersion, term uint64) {
+func (c *testCluster) findCommittedVersion() publisher.CommittedVersion {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isLeaderless.Load() {
-		return wire.ConfigVersion{}, 0
-	}
-	return wire.ConfigVersion{Revision: uint64(len(c.sites))}, 1
+	return publisher.CommittedVersion{ConfigVersion: wire.ConfigVersion{Revision: uint64(len(c.sites))}, Term: 1, HasLeader: !c.isLeaderless.Load()}
 }
 
 func (c *testCluster) Members() []store.Member {
@@ -198,7 +195,7 @@ func (c *testCluster) addReplica() *testReplica {
 	replica := &testReplica{}
 	replica.Publisher = publisher.New(publisher.Options{
 		Authority: c.authority, Config: c, FindMember: c.findMember, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
-		FindLeaderlessVersion: c.findLeaderlessVersion,
+		FindCommittedVersion: c.findCommittedVersion,
 	})
 	replica.stop = c.startProcess(endpoint, func(ctx context.Context) {
 		assert.NoError(c.t, replica.Serve(ctx, endpoint.Listen(transport.ProtocolPoP)))

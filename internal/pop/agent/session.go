@@ -168,6 +168,9 @@ func (s *session) handleMessage(ctx context.Context, message *controlv1.Controll
 	}
 	if message.Config != nil && s.leadership == nil {
 		s.applyRelayedConfig(message)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.requestReceipts()
 		return nil
 	}
 	if message.Leadership == nil {
@@ -243,8 +246,7 @@ func (s *session) applyUpdate(message *controlv1.ControllerMessage) error {
 		}
 	}
 	if message.RequestsReceipt {
-		close(s.receiptRequested)
-		s.receiptRequested = make(chan struct{})
+		s.requestReceipts()
 	}
 	if message.ConfirmationId != 0 {
 		s.receivedConfirmation.Store(message.ConfirmationId)

@@ -1,0 +1,81 @@
+package publisher
+
+import (
+	"context"
+	"time"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/ctxtime"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// relayDelay is how long a follower leaves a revision to the leader, whose planner may hold it for 500 ms.
+const relayDelay = 700 * time.Millisecond
+
+// CommittedVersion is the configuration that a replica has applied.
+type CommittedVersion struct {
+	wire.ConfigVersion
+	Term      uint64
+	HasLeader bool
+}
+
+// watchReceipts finds the revisions that the leader delivers to no PoP, as when it is cut off from them or its disk is slow.
+func (p *Publisher) watchReceipts(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, version := p.options.Config.Changed(), p.options.FindCommittedVersion().ConfigVersion
+		receiptContext, cancel := context.WithTimeout(ctx, relayDelay)
+		if !p.WaitForReceipt(receiptContext, version) {
+			p.markOverdue(version)
+		}
+		cancel()
+		_ = ctxtime.Sleep(ctx, receiptInterval)
+		select {
+		case <-changed:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *Publisher) markOverdue(version wire.ConfigVersion) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.overdueVersion = version
+	for _, s := range p.sessions {
+		s.wakeSender()
+	}
+}
+
+func (p *Publisher) getOverdueVersion() wire.ConfigVersion {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.overdueVersion
+}
+
+// relayConfig gives a PoP the committed revision that no leader has delivered. It leaves large updates to
+// the next leader, whose work they would delay.
+func (s *session) relayConfig() error {
+	base := s.heldVersion.Load() // A PoP of version 0.2.0 reports none, and accepts updates only from a leader.
+	held, committed := wire.NewConfigVersion(base), s.options.FindCommittedVersion()
+	relay := [2]wire.ConfigVersion{held, committed.ConfigVersion}
+	if base == nil || !committed.IsAfter(held) || committed.HasLeader && !s.getOverdueVersion().IsAfter(held) || relay == s.lastRelay {
+		return nil
+	}
+	s.lastRelay = relay
+	getUpdateSince, _, _ := s.options.Config.PinState()
+	if update := getUpdateSince(base.Generation, base.Revision); update.GetFull() || len(update.GetPut())+len(update.GetDeleted()) >= minStagedObjectCount {
+		return nil
+	}
+	frame, err := (&configRound{signer: s.signer, term: committed.Term}).getFrame(base)
+	if err == nil && s.checkFeatures(frame.usedFeatures) == nil {
+		_, err = s.conn.Write(frame.data.Bytes())
+	}
+	return err
+}
+
+func (s *session) handleHeldVersion(held *controlv1.ConfigVersion) {
+	if held.GetRevision() != 0 {
+		s.heldVersion.Store(held)
+		s.handleReceipt(wire.NewConfigVersion(held))
+	}
+}
