@@ -99,7 +99,10 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 			request.RevokedNodeIds = append(request.RevokedNodeIds, id)
 		}
 	}
-	slices.Sort(request.RevokedNodeIds)
+	if len(request.RevokedNodeIdBounds) > 0 && !s.lastRestore.GetIsForced() {
+		request.RevokedNodeIds = append(request.RevokedNodeIds, s.listRoutersMissingFrom(heldKeys)...)
+	}
+	request.RevokedNodeIds = slices.Compact(slices.Sorted(slices.Values(request.RevokedNodeIds)))
 	if compareLegacyRevisions(legacy, s.lastRestore.GetLegacyRevision()) > 0 {
 		request.LegacyRevision = legacy
 	}
@@ -114,6 +117,22 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 		return nil
 	}
 	return request
+}
+
+// listRoutersMissingFrom returns the backup's WireGuard routers whose keys are not among heldKeys. A router keeps its key
+// when it is enrolled again, so any revoked node that the backup does not know may have been one of them.
+func (s *State) listRoutersMissingFrom(heldKeys map[uint64][]byte) (nodeIDs []uint64) {
+	isHeld := map[string]bool{}
+	for _, key := range heldKeys {
+		isHeld[string(key)] = true
+	}
+	for _, object := range s.objects.Values() {
+		identity := object.GetSite().GetIdentity()
+		if len(identity.GetWireguardPublicKey()) > 0 && identity.NodeId <= s.lastRestore.GetBackup().GetLastNodeId() && !isHeld[string(identity.PublicKey)] {
+			nodeIDs = append(nodeIDs, identity.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 func compareLegacyRevisions(a, b *statev1.LegacyRevision) int {

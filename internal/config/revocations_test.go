@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,6 +95,61 @@ func TestRestoreAfterTheWrongBackupRevokesExactlyTheRevokedNodes(t *testing.T) {
 		c.adoptRevocations(held)
 	}
 	c.requireJoinedPoPs("iad", "lhr")
+}
+
+func TestRouterThatWasEnrolledAgainAndRevokedStaysRevoked(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		c := newTestClient(t)
+		enrollRouter := func(site, keyByte string) {
+			c.mustApply(fmt.Sprintf(`operations {set_identity {object {kind: "site" name: %q} public_key: %q is_wireguard_router: true}}`, site, strings.Repeat(keyByte, 32)))
+		}
+		hasKey := func(site string) bool { return c.machine.State().FindObject("site", site).GetIdentity() != nil }
+		c.enrollNode("pop", "iad", 1)
+		c.mustApply(`operations {put {site {name: "globex-1" tenant: "globex" prefixes: "10.1.0.0/16" pops: "iad"}}}`)
+		older := c.machine.State()
+		enrollRouter("acme-1", "a")
+		enrollRouter("globex-1", "b")
+		current := c.machine.State()
+		c.restoreBackup(older, 1, false)
+		c.adoptRevocations(current)
+		enrollRouter("globex-1", "b")
+		if isRevoked {
+			enrollRouter("acme-1", "a")
+			c.mustApply(`operations {set_identity {object {kind: "site" name: "acme-1"}}}`)
+		}
+		held := c.machine.State()
+
+		c.restoreBackup(current, 2, false)
+		c.adoptRevocations(held)
+		require.Equal(t, !isRevoked, hasKey("acme-1"))
+		require.True(t, hasKey("globex-1"))
+
+		c.restoreBackup(current, 2, false)
+		c.adoptRevocations(current)
+		enrollRouter("acme-1", "c")
+		c.adoptRevocations(held)
+		require.True(t, hasKey("acme-1"), "a late PoP revokes no router that was enrolled after the restore")
+	}
+}
+
+// Version 0.2.0 enrolls a router without is_wireguard_router.
+func TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked(t *testing.T) {
+	c := newTestClient(t)
+	enrollment := fmt.Sprintf(`operations {set_identity {object {kind: "site" name: "acme-1"} public_key: %q}}`, strings.Repeat("a", 32))
+	c.enrollNode("pop", "iad", 1)
+	older := c.machine.State()
+	c.mustApply(enrollment)
+	current := c.machine.State()
+	c.restoreBackup(older, 1, false)
+	c.adoptRevocations(current)
+	c.mustApply(enrollment)
+	c.mustApply(`operations {set_identity {object {kind: "site" name: "acme-1"}}}`)
+	held := c.machine.State()
+	c.restoreBackup(current, 2, false)
+	c.adoptRevocations(held)
+	knownbug.ExpectFailure(t, "journal/bug-second-restore-revives-revoked-key.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.Nil(t, c.machine.State().FindObject("site", "acme-1").GetIdentity())
+	})
 }
 
 func TestLateRevocationsAreAdoptedUnlessTheRestoreWasForced(t *testing.T) {
