@@ -10,5 +10,6 @@ not choose the provider that a datagram leaves by.
 **Still open.** The manual states the limit, and the error now names the cause and the remedy: one UDP port per provider.
 
 **Rejected.** Binding the advertised addresses would make `init` succeed with a replica that receives nothing. A flag for the listen addresses would be a new feature.
+A second model checked this. The arguments and the host are the same whichever local address each NAT maps to, so no choice of listen addresses is right for every mapping.
 
 **Test.** `TestReplicaBehindNATNeedsOneUDPPortPerProvider`.
