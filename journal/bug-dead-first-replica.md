@@ -7,3 +7,12 @@
 - **Failed attempt:** taking the fastest. An independent model tester showed that a near replica without a majority then hid the working ones.
 - **Cost:** such a race opens and closes one TCP connection to each address.
 - **Test:** `TestAddressesOfADeadReplicaCostOneDelay`, `TestNearerRefusingReplicaHidesNoWorkingOne`.
+
+## A connected host that goes silent
+
+- **Found by:** an independent model tester of the clients.
+- **Symptom:** a write took over 4 s after the leader's host lost power, although the cluster had a new leader within 1 s.
+- **Cause:** such a host resets no connection, so the client waited for its attempt's timeout.
+- **Fix:** every 0.8 s without a response, the client dials its address again. If that gets no answer in 500 ms and another address does, it repeats the call there.
+- **Cost:** one TCP connection per 0.8 s of a slow call. The interval doubles with the timeout, so that a large request on a full link completes.
+- **Test:** `TestCallLeavesAConnectedHostThatGoesSilent`.

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
+
+	"vasterline.dev/vasterline/internal/ctxtime"
 )
 
 // dialRaceDelay is how long a connection attempt has to itself. It exceeds the longest supported round trip.
@@ -32,6 +35,33 @@ func (p *endpointPool) dialEndpoint(ctx context.Context, network, address string
 	return conn, err
 }
 
+var errSilentHost = errors.New("the replica's host has stopped answering")
+
+// watchEndpoint calls abandon once the endpoint of failoverCount ignores a dial that another one accepts. A host that
+// has lost power resets no connection, and the attempt's timeout is longer than an election.
+func (p *endpointPool) watchEndpoint(ctx context.Context, failoverCount uint64, interval time.Duration, abandon context.CancelCauseFunc) {
+	for ; len(p.addresses) > 1 && ctx.Err() == nil; _ = ctxtime.Sleep(ctx, interval) {
+		dialContext, cancel := context.WithTimeout(ctx, dialRaceDelay)
+		err := p.probeEndpoint(dialContext, "tcp", failoverCount)
+		cancel()
+		if err == nil {
+			continue
+		}
+		if next, found := p.findAcceptingEndpoint(ctx, "tcp", failoverCount); found && ctx.Err() == nil {
+			p.failoverCount.CompareAndSwap(failoverCount, next)
+			abandon(errSilentHost)
+		}
+	}
+}
+
+func (p *endpointPool) probeEndpoint(ctx context.Context, network string, failoverCount uint64) error {
+	conn, err := p.dial(ctx, network, p.addresses[failoverCount%uint64(len(p.addresses))])
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}
+
 // findAcceptingEndpoint returns the first failover count after current whose address connects within dialRaceDelay.
 // The fastest one may refuse every request, and would then hide those before it.
 func (p *endpointPool) findAcceptingEndpoint(ctx context.Context, network string, current uint64) (next uint64, found bool) {
@@ -40,13 +70,7 @@ func (p *endpointPool) findAcceptingEndpoint(ctx context.Context, network string
 	results := make([]chan error, len(p.addresses)-1)
 	for index := range results {
 		results[index] = make(chan error, 1)
-		go func() {
-			conn, err := p.dial(ctx, network, p.addresses[(current+1+uint64(index))%uint64(len(p.addresses))])
-			if err == nil {
-				conn.Close()
-			}
-			results[index] <- err
-		}()
+		go func() { results[index] <- p.probeEndpoint(ctx, network, current+1+uint64(index)) }()
 	}
 	for index, result := range results {
 		if <-result == nil {

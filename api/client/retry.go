@@ -27,6 +27,8 @@ const (
 	// large batch on a slow link completes.
 	firstAttemptTimeout = 4 * time.Second
 	retryInterval       = 100 * time.Millisecond
+	// probesPerAttempt is how often an unanswered attempt checks its host.
+	probesPerAttempt = 5
 )
 
 // endpointPool is a connect.HTTPClient that uses one replica until an attempt on it fails.
@@ -99,7 +101,14 @@ func (p *endpointPool) wrapWithRetries(next connect.UnaryFunc) connect.UnaryFunc
 			attemptContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			attemptContext, isConnected := traceConnection(attemptContext)
+			attemptContext, abandon := context.WithCancelCause(attemptContext)
+			defer abandon(nil)
+			failoverCount, probeInterval := p.failoverCount.Load(), timeout/probesPerAttempt
+			defer time.AfterFunc(probeInterval, func() { p.watchEndpoint(attemptContext, failoverCount, probeInterval, abandon) }).Stop()
 			response, err = next(attemptContext, request)
+			if err != nil && errors.Is(context.Cause(attemptContext), errSilentHost) && !connect.IsWireError(err) {
+				err = connect.NewError(connect.CodeDeadlineExceeded, errSilentHost)
+			}
 			if err != nil && !isConnected.Load() && attemptContext.Err() != nil && !connect.IsWireError(err) && !errors.Is(err, errNotSent) {
 				err = connect.NewError(connect.CodeOf(err), fmt.Errorf("%w: %w", errNotSent, attemptContext.Err())) // Connect has replaced the error of Do.
 			}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +60,49 @@ func TestAddressesOfADeadReplicaCostOneDelay(t *testing.T) {
 	_, err = client.Apply(t.Context())
 	require.NoError(t, err)
 	assert.Less(t, time.Since(start), connectTimeout)
+}
+
+// silentConn discards its writes once isSilent is set.
+type silentConn struct {
+	net.Conn
+	isSilent *atomic.Bool
+}
+
+func (c silentConn) Write(data []byte) (int, error) {
+	if c.isSilent.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestCallLeavesAConnectedHostThatGoesSilent(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{})
+	working, other := startServer(t, pki.RoleController, &scriptedService{})
+	options.Endpoints, options.CACertificate = append(options.Endpoints, "dead:1", working.URL), append(options.CACertificate, other.CACertificate...)
+	client, err := New(options)
+	require.NoError(t, err)
+	defer client.Close()
+	var isSilent atomic.Bool
+	dial := client.pool.dial
+	client.pool.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		isFirst := address == client.pool.addresses[0]
+		if address == "dead:1" || isFirst && isSilent.Load() {
+			_ = ctxtime.Sleep(ctx, connectTimeout)
+			return nil, context.DeadlineExceeded
+		}
+		conn, err := dial(ctx, network, address)
+		if err == nil && isFirst {
+			conn = silentConn{conn, &isSilent}
+		}
+		return conn, err
+	}
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+	isSilent.Store(true)
+	start := time.Now()
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+	assert.Less(t, time.Since(start), firstAttemptTimeout)
 }
 
 func TestSlowRefusalsEndAsARefusal(t *testing.T) {
