@@ -6,6 +6,7 @@
 - **Fix:** adjacent prefixes share a rule, and only the widest 1,024 ranges get one.
 - **Rejected:** wider rules would refuse addresses that are not the tenant's, in plain use. Adding all rules in the background would make each
   IPv6 packet for the Internet pass 9,000 of them, and still leave the boot unprotected.
-- **Still open:** the ranges beyond those leak if `lo` goes down while the edge is stopped, until it starts.
-- **Cost:** none beyond that case.
-- **Test:** `TestManyIPv6PrefixesNeedFewRules`, which also shows the open case.
+- **Second fix:** the ranges beyond those leaked if `lo` went down while the edge was stopped. Each now has a route to a blackhole nexthop object, which the
+  kernel keeps in that case.
+- **Cost:** one route per such range. After a flap of `lo`, their packets are dropped without an ICMP error until the edge starts.
+- **Test:** `TestManyIPv6PrefixesNeedFewRules`.

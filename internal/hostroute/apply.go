@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -55,6 +56,7 @@ func (k *kernel) restoreDevice(device netlink.Link) error {
 }
 
 func (k *kernel) addElements(device netlink.Link, added difference) error {
+	addNexthopOnce := sync.OnceValue(k.addBlackholeNexthop)
 	return cmp.Or(
 		applyToEach("add address", added.addresses, func(address netip.Prefix) error {
 			// The address's own route in the main table would return the site's packets to the PoP.
@@ -62,6 +64,9 @@ func (k *kernel) addElements(device netlink.Link, added difference) error {
 			return ignoreDisabledIPv6(getFamily(address.Addr()), k.handle.AddrAdd(device, &netlink.Addr{IPNet: convertPrefix(address), Flags: flags}))
 		}),
 		applyToEach("add route", added.routes, func(r route) error {
+			if r.routeType == unix.RTN_BLACKHOLE {
+				return cmp.Or(addNexthopOnce(), ignoreDisabledIPv6(unix.AF_INET6, k.addBlackholeRoute(r)))
+			}
 			encoded := k.encodeRoute(r)
 			if r.gateway.IsValid() { // The kernel's own search for the gateway depends on the edge's rules.
 				encoded.SetFlag(netlink.FLAG_ONLINK)

@@ -27,6 +27,7 @@ func (p *planner) buildRouteFilter() *routeFilter {
 			filter.relevant.Insert(planned.prefix)
 		}
 	}
+	filter.relevant.Union(&p.lanRuleDestinations)
 	for _, address := range p.config.PoPAddresses {
 		filter.relevant.Insert(newHostPrefix(address))
 	}

@@ -207,10 +207,10 @@ func TestManyIPv6PrefixesNeedFewRules(t *testing.T) {
 			h.assertLookups(map[string]string{last: unreachable})
 			continue
 		}
-		output := h.requireScript("ip route get " + last + " || true")
-		knownbug.ExpectFailure(t, "journal/bug-edge-ipv6-rule-count.md", knownbug.Deterministic, func(t require.TestingT) {
-			assert.NotContains(t, output, "dev wan")
-		})
+		assert.Contains(t, h.requireScript("ip route get "+last+" || true"), "Invalid argument", "the result of a blackhole route")
+		h.requireStablePass()
+		require.NoError(t, h.Erase())
+		assert.Empty(t, h.requireScript("ip nexthop"))
 	}
 }
 
@@ -221,4 +221,44 @@ func TestWideLANRouteOfAHubHidesNoConnectedSubnet(t *testing.T) {
 	h := newTestHost(t, config, startNetwork, addDevice, "ip address add 172.20.0.1/24 dev guest")
 	h.requireStablePass()
 	h.assertLookups(map[string]string{"172.20.0.9" + fromOverlay: "guest", "172.21.0.9" + fromOverlay: "lan"})
+}
+
+func TestDecryptedPacketForUnknownPrefixTakesNoRouteOfUplink(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, addDevice, `
+		ip route add 10.0.0.0/8 via 10.2.0.2; ip route add 10.50.0.0/16 via 192.168.1.1; ip route add 10.50.7.0/24 via 10.2.0.2
+		ip route add fd00::/16 via fd00:2::2; ip route add fd00::/28 via 2001:db8::1; ip route add fd00:3:1::/48 via fd00:2::2`)
+	h.requireStablePass()
+	const fromOverlay6 = " from fd00:1::5 iif " + device
+	h.assertLookups(map[string]string{
+		"10.50.0.1" + fromOverlay: unreachable, "10.50.7.1" + fromOverlay: "lan", "10.2.9.1" + fromOverlay: "lan", "10.50.0.1" + fromLAN: "wan", "10.50.0.1": "wan",
+		"fd00:3::1" + fromOverlay6: unreachable, "fd00:2::9" + fromOverlay6: "lan", "fd00:3::1" + fromLAN6: "wan",
+	})
+	h.startReconciler()
+	time.Sleep(time.Second) // Earlier events must not cause the pass.
+	h.waitUntil("ip route add 10.60.0.0/16 via 192.168.1.1")
+	h.waitUntil("! ip route get 10.60.0.1" + fromOverlay)
+}
+
+func TestUplinkOfDhclientNeverBecomesLAN(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, addDevice, `
+		ip link add lte up type veth peer name lte-peer; ip link set lte-peer up
+		ip address add 100.64.0.2/24 dev lte valid_lft 3600 preferred_lft 3600
+		ip route add 10.2.8.0/24 via 100.64.0.1; ip route add default via 100.64.0.1 metric 200`)
+	h.requireStablePass()
+	h.requireScript("ip route delete default via 100.64.0.1")
+	assert.ErrorContains(t, h.Reconcile(), "the route to 10.2.8.0/24 is refused, because lte has been an uplink")
+	h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: unreachable})
+}
+
+// The router's ICMP errors have its address on the transit network as their source.
+func TestRouterOnTransitNetworkPassesReversePathFilter(t *testing.T) {
+	for _, script := range []string{"ip route add 10.2.8.0/24 via 172.16.5.2", ""} {
+		config := newConfig("10.1.0.0/16")
+		if script == "" {
+			config.LANRoutes = []nodeconfig.LANRoute{newLANRoute("10.2.8.0/24", "172.16.5.2")}
+		}
+		h := newTestHost(t, config, startNetwork, addDevice, "echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter", script)
+		h.requireStablePass()
+		h.assertLookups(map[string]string{"10.1.0.5 from 172.16.5.2 iif guest": device})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +28,8 @@ type host struct {
 	isUplink        map[int]bool // by link index
 	deviceAddresses map[netip.Prefix]bool
 	linkNames       map[int]string
+	// hasLease holds the links with an IPv4 address that expires, by index.
+	hasLease map[int]bool
 	// preferredSources are those of the routes that make a link an uplink.
 	preferredSources []netip.Addr
 	// preferredUplinks has the first choice of each table for an IP version that a PoP has.
@@ -60,6 +63,8 @@ type kernel struct {
 	firstIdentifier int
 	// tableHandle has the kernel select the routes of one table. It rejects the library's other dumps.
 	tableHandle *netlink.Handle
+	// rawSocket is for the requests that the library lacks.
+	rawSocket nl.SocketHandle
 	// deviceIndex identifies the TUN device after another program has renamed it.
 	deviceIndex int
 	// routeCount is that of the last readInstalled.
@@ -77,6 +82,9 @@ func openKernel(deviceName string) (*kernel, error) {
 		handle.Close()
 		return nil, err
 	}
+	if k.rawSocket.Socket, err = nl.Subscribe(unix.NETLINK_ROUTE); err != nil {
+		return k, err
+	}
 	return k, k.tableHandle.SetStrictCheck(true)
 }
 
@@ -85,6 +93,7 @@ func (k *kernel) closeHandles() {
 	if k != nil {
 		k.handle.Close()
 		k.tableHandle.Close()
+		k.rawSocket.Close()
 	}
 }
 
@@ -136,7 +145,7 @@ func (k *kernel) readInstalled() (device netlink.Link, installed state, err erro
 
 // readLinks also reads their addresses.
 func (k *kernel) readLinks(current *host) error {
-	current.linkNames, current.deviceAddresses = map[int]string{}, map[netip.Prefix]bool{}
+	current.linkNames, current.deviceAddresses, current.hasLease = map[int]string{}, map[netip.Prefix]bool{}, map[int]bool{}
 	links, err := k.handle.LinkList()
 	for _, link := range links {
 		attributes := link.Attrs()
@@ -159,6 +168,9 @@ func (k *kernel) readAddresses(current *host) error {
 			current.deviceAddresses[convertIPNet(address.IPNet)] = true
 		} else if address.Scope == unix.RT_SCOPE_UNIVERSE {
 			current.addresses = append(current.addresses, hostAddress{convertIPNet(address.IPNet), address.LinkIndex})
+			if address.IP.To4() != nil && address.Flags&unix.IFA_F_PERMANENT == 0 {
+				current.hasLease[address.LinkIndex] = true
+			}
 		}
 	}
 	return err
@@ -202,7 +214,9 @@ func (k *kernel) readHostRoutes(family int, config *Config, current *host) error
 				}
 			}
 			if listed.Table == unix.RT_TABLE_MAIN {
-				isAutoconfigured := listed.Protocol == unix.RTPROT_DHCP || listed.Protocol == unix.RTPROT_RA
+				// The script of dhclient adds its routes with the default protocol of `ip route`.
+				isAutoconfigured := listed.Protocol == unix.RTPROT_DHCP || listed.Protocol == unix.RTPROT_RA ||
+					listed.Protocol == unix.RTPROT_BOOT && family == unix.AF_INET && current.hasLease[hop.LinkIndex]
 				current.mainRoutes = append(current.mainRoutes, mainRoute{prefix, convertIP(hop.Gw), hop.LinkIndex, isAutoconfigured})
 			}
 		}

@@ -114,6 +114,22 @@ func (p *planner) leadsToGateway(onLink mainRoute, gateway netip.Addr) bool {
 		(p.isLANRoute(onLink) || onLink.prefix.IsSingleIP() || isSingleSubnet(onLink.prefix) && !p.isTenantPrefix(onLink.prefix))
 }
 
+// addGatewayRanges lets a router of the LAN without an address of the tenant send ICMP errors to other sites. A reverse-path
+// filter looks up their source like the destination of a decrypted packet.
+func (p *planner) addGatewayRanges() {
+	addRange := func(gateway netip.Addr) {
+		if main, isLAN, _ := p.isLAN.LookupPrefixLPM(newHostPrefix(gateway)); isLAN && gateway.IsGlobalUnicast() && !p.isLocal.Contains(gateway) {
+			p.lanRanges.Insert(main)
+		}
+	}
+	for _, main := range p.host.mainRoutes {
+		addRange(main.gateway)
+	}
+	for _, planned := range p.gatewayRoutes.All() {
+		addRange(planned.gateway)
+	}
+}
+
 // findLANRange returns the longest main route that covers prefix, or prefix itself.
 func (p *planner) findLANRange(prefix netip.Prefix) netip.Prefix {
 	main, _, _ := p.isLAN.LookupPrefixLPM(prefix)

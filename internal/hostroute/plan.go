@@ -16,6 +16,8 @@ const (
 	hubTable
 	// guardTable makes unreachable what those two leave to a LAN route, in case that route is missing.
 	guardTable
+	// decryptedTable refuses the decrypted packets that a rule for LAN routes would give to a route of an uplink.
+	decryptedTable
 	tableCount
 )
 
@@ -27,6 +29,7 @@ const (
 	unreachableMetric
 	// unstoredMetric marks Config.UnstoredPrefixes in guardTable.
 	unstoredMetric
+	blackholeMetric
 )
 
 type route struct {
@@ -75,6 +78,8 @@ type planner struct {
 	gatewayRoutes bart.Table[route]
 	// lanRanges are the widest routes of the main table that may take a packet that the edge's tables pass on.
 	lanRanges bart.Lite
+	// lanRuleDestinations cover lanRanges.
+	lanRuleDestinations bart.Lite
 }
 
 func planState(config *Config, host *host) *plan {
@@ -97,6 +102,7 @@ func planState(config *Config, host *host) *plan {
 	for _, prefix := range config.UnstoredPrefixes {
 		p.routes[route{table: guardTable, prefix: prefix, routeType: unix.RTN_UNREACHABLE, metric: unstoredMetric}] = true
 	}
+	p.addGatewayRanges()
 	p.planRules()
 	return &plan{p.state, p.err, p.buildRouteFilter()}
 }

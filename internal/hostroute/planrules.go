@@ -53,6 +53,7 @@ func (p *planner) planRules() {
 	p.planPoPExemptions(tunnelSources)
 	p.planExemptions()
 	p.planLANRules()
+	p.planDecryptedRefusals()
 	p.planEarlyLANRules()
 	p.planIPv6Refusals()
 }
@@ -135,8 +136,35 @@ func (p *planner) planLANRules() {
 			for prefix, minBits := range minBitsByRange {
 				p.addLANRule(stepHostLAN, prefix, minBits)
 				p.addLANRule(stepLAN, prefix, minBits)
+				p.lanRuleDestinations.Insert(prefix)
 			}
 			return
+		}
+	}
+}
+
+// planDecryptedRefusals covers the routes of uplinks outside the tenant's prefixes that a rule of planLANRules accepts.
+// The LAN may use them, but a decrypted packet for one belongs to a prefix that the edge has not learned yet.
+func (p *planner) planDecryptedRefusals() {
+	var refused bart.Lite
+	for prefix, isLAN := range p.isLAN.All() {
+		if _, isCovered := p.isLocal.LookupPrefix(prefix); !isLAN && !isCovered && p.lanRuleDestinations.OverlapsPrefix(prefix) {
+			refused.Insert(prefix)
+			p.addUnreachableRoute(decryptedTable, prefix)
+			p.rules[rule{family: getFamily(prefix.Addr()), step: stepSiteHub, table: decryptedTable}] = true
+		}
+	}
+	passOn := func(prefix netip.Prefix) {
+		if refused.LookupPrefix(prefix) {
+			p.routes[route{table: decryptedTable, prefix: prefix, routeType: unix.RTN_THROW, metric: throwMetric}] = true
+		}
+	}
+	for prefix := range p.isLocal.All() { // The other tables decide these.
+		passOn(prefix)
+	}
+	for prefix, isLAN := range p.isLAN.All() {
+		if isLAN {
+			passOn(prefix)
 		}
 	}
 }
@@ -166,6 +194,7 @@ func (p *planner) planEarlyLANRules() {
 }
 
 // planIPv6Refusals repeats the unreachable IPv6 routes as rules. Those routes belong to lo, and vanish when it goes down.
+// Ranges beyond maxIPv6RefusalCount get a blackhole route instead, which returns no ICMP error.
 func (p *planner) planIPv6Refusals() {
 	var prefixes bart.Lite
 	for prefix, isLocal := range p.isLocal.All6() {
@@ -177,8 +206,12 @@ func (p *planner) planIPv6Refusals() {
 	}
 	ranges := mergeSiblings(listOutermost(&prefixes))
 	slices.SortStableFunc(ranges, func(a, b netip.Prefix) int { return cmp.Compare(a.Bits(), b.Bits()) })
-	for _, prefix := range ranges[:min(len(ranges), maxIPv6RefusalCount)] {
-		p.rules[rule{family: unix.AF_INET6, step: stepGuard, destination: prefix, table: noTable}] = true
+	for index, prefix := range ranges {
+		if index < maxIPv6RefusalCount {
+			p.rules[rule{family: unix.AF_INET6, step: stepGuard, destination: prefix, table: noTable}] = true
+		} else {
+			p.routes[route{table: guardTable, prefix: prefix, routeType: unix.RTN_BLACKHOLE, metric: blackholeMetric}] = true
+		}
 	}
 }
 

@@ -188,5 +188,5 @@ func (r *Reconciler) Erase() error {
 		return err
 	}
 	installed.addresses = nil // They end with the device.
-	return r.kernel.removeElements(device, installed.subtract(state{}))
+	return cmp.Or(r.kernel.removeElements(device, installed.subtract(state{})), r.kernel.removeBlackholeNexthop())
 }

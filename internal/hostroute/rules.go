@@ -27,6 +27,7 @@ const (
 	stepHostLAN
 	stepSkipHub
 	stepSiteTenant
+	// stepSiteHub also looks up decryptedTable, which refuses nothing that a hub's route covers.
 	stepSiteHub
 	stepLAN
 	stepRefuseHub
@@ -63,6 +64,9 @@ func (k *kernel) encodeRule(r rule) *netlink.Rule {
 		return encoded
 	case r.table != noTable:
 		encoded.Table = first + r.table
+		if r.table == decryptedTable {
+			encoded.IifName = k.deviceName
+		}
 		return encoded
 	case r.target != 0:
 		encoded.Goto = first + r.target
