@@ -81,7 +81,8 @@ func (r *receiver) changePorts() time.Duration {
 }
 
 // changePort replaces a socket of the uplink that no working link uses, and moves the other links
-// there. That also binds an interface or address that was missing or has been recreated.
+// there. That also binds an interface or address that was missing or has been recreated. If working links use
+// all sockets, each other link moves to its next one, so that a mapping that it leaves can expire.
 func (r *receiver) changePort(uplinkIndex uint8) {
 	conn, ok := r.node.conn.(udpio.Rebinder)
 	if !ok || !r.node.options.ChangesPorts {
@@ -94,22 +95,22 @@ func (r *receiver) changePort(uplinkIndex uint8) {
 		}
 	}
 	number := slices.Index(isInUse[:], false)
-	if active := r.node.active.Load(); number < 0 && active != nil { // Some standby links must change their port too.
-		number = (active.socketNumbers[uplinkIndex] + 1) % socketsPerUplink
-	}
-	if number < 0 || number > 0 && r.node.options.Uplinks[uplinkIndex].Address.Port() != 0 {
+	if number > 0 && r.node.options.Uplinks[uplinkIndex].Address.Port() != 0 {
 		return
 	}
-	if conn.Rebind(r.node.getSocketIndex(uplinkIndex, number)) != nil {
+	if number >= 0 && conn.Rebind(r.node.getSocketIndex(uplinkIndex, number)) != nil {
 		return // The status shows the error.
 	}
 	for _, current := range r.pops {
-		if !current.workingUplinks.Contains(uplinkIndex) {
-			current.socketNumbers[uplinkIndex] = number
-			r.configurePeers(current)
-		} else if current.socketNumbers[uplinkIndex] == number {
-			current.peers.CheckUplinks(1 << uplinkIndex)
+		if current.workingUplinks.Contains(uplinkIndex) {
+			continue
 		}
+		next := number
+		if next < 0 {
+			next = (current.socketNumbers[uplinkIndex] + 1) % socketsPerUplink
+		}
+		current.socketNumbers[uplinkIndex] = next
+		r.configurePeers(current)
 	}
 }
 

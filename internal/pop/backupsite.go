@@ -34,6 +34,15 @@ func changesBackupSites(previous *policy.Table, update *vasterlinev1.ConfigUpdat
 	})
 }
 
+func (w *worker) hasBackupSite(id wire.SiteID) bool {
+	configured := w.node.snapshot.Load().policy
+	site := configured.Site(id)
+	return site != nil && configured.HasBackup(site)
+}
+
+// doubtfulAccess is the grade of a site that may still be connected. It moves no connection to a backup site.
+var doubtfulAccess = failover.Grade{Fault: health.NoFault, Doubt: health.Unresponsive}
+
 // edgeTakeoverTimeout covers the detection of a failed edge, the claim of the other one, and a retry of that.
 const edgeTakeoverTimeout = 3 * time.Second
 
@@ -42,8 +51,8 @@ func (w *worker) awaitsOtherEdge(site *attachedSite) bool {
 	if site == nil || !site.hasEdge() {
 		return false
 	}
-	active, configured := site.edges.active.Load(), w.node.snapshot.Load().policy
-	if site.edges.byIndex[1-active.index].Load().getRole() == wire.EdgeAbsent || configured.Site(site.id) == nil || !configured.HasBackup(configured.Site(site.id)) {
+	active := site.edges.active.Load()
+	if site.edges.byIndex[1-active.index].Load().getRole() == wire.EdgeAbsent || !w.hasBackupSite(site.id) {
 		return false
 	}
 	return slices.ContainsFunc(active.ListPeers(), func(peer *mesh.Peer) bool { return w.Now()-peer.GetLastHeardTime() < edgeTakeoverTimeout })
@@ -61,11 +70,11 @@ func (w *worker) checkOtherEdge(site *attachedSite, changed *mesh.Peer) {
 	}
 }
 
-// gradeOwnAccess reports a takeover between two edges as a doubt, which moves no connection to a backup site.
+// gradeOwnAccess reports a takeover between two edges as a doubt.
 func (w *worker) gradeOwnAccess(site *attachedSite) failover.Grade {
 	grade := site.getGrade()
 	if grade.Fault == health.ReportedDown && w.awaitsOtherEdge(site) {
-		return failover.Grade{Fault: health.NoFault, Doubt: health.Unresponsive}
+		return doubtfulAccess
 	}
 	return grade
 }

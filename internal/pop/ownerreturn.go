@@ -41,15 +41,24 @@ func (s *returnSubscribers) removeDeletedSites(table *policy.Table) {
 	maps.DeleteFunc(s.bySite, func(id wire.SiteID, _ map[wire.MemberID]struct{}) bool { return table.Site(id) == nil })
 }
 
-// announceSiteReturn must follow each change of the site's links.
-func (w *worker) announceSiteReturn(site *attachedSite) {
-	if site.getGrade().Fault == health.ReportedDown {
-		return
+// announceAccessChange must follow each change of the site's links.
+func (w *worker) announceAccessChange(site *attachedSite) {
+	hasBackup := w.hasBackupSite(site.id)
+	if hasBackup && w.node.hasSiblings() {
+		w.notifySiblings(site)
 	}
-	for member := range w.node.returnSubscribers.takeMembers(site.id) {
+	if site.getGrade().Fault != health.ReportedDown {
+		w.announceSiteReturn(site.id)
+	} else if site.getState() == health.Down && (!hasBackup || w.gradeAccess(site.id, site).Fault == health.ReportedDown) {
+		w.announceSiteFailure(site)
+	}
+}
+
+func (w *worker) announceSiteReturn(id wire.SiteID) {
+	for member := range w.node.returnSubscribers.takeMembers(id) {
 		w.config = w.node.snapshot.Load()
 		for _, segments := range w.listControlRoutes(member.PoP) {
-			w.sendSiteReply(segments, member.Index, site.id, wire.Notice{Site: site.id, Reason: health.NoFault})
+			w.sendSiteReply(segments, member.Index, id, wire.Notice{Site: id, Reason: health.NoFault})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package pop
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -20,25 +21,44 @@ import (
 // failure. An idle link to a dead edge looks healthy.
 const maxConfirmationAge = 500 * time.Millisecond
 
-// siblingSites holds, for each site that this member does not reach, a sibling that does.
+// siblingReplyTimeout ends the wait for a sibling that does not reply, such as one of version 0.2.0.
+const siblingReplyTimeout = time.Second
+
+// siblingSites holds what the siblings have reported about each site that this member does not reach.
 type siblingSites struct {
 	mutex  sync.RWMutex
 	bySite map[wire.SiteID]siblingSite
 }
 
 type siblingSite struct {
+	// sibling reaches the site with grade, or is nil.
 	sibling *memberLink
 	grade   failover.Grade
+	// down holds the siblings that do not reach the site.
+	down wire.MemberSet
+	// queriedAt is the time of the first query since the last reply that did not repeat a member of down, or 0.
+	queriedAt time.Duration
 }
 
-// findSiblingSite returns the zero value unless a working sibling has reported a link to the site.
+// findSiblingSite omits a sibling that has failed.
 func (n *Node) findSiblingSite(id wire.SiteID) siblingSite {
 	n.siblingSites.mutex.RLock()
 	defer n.siblingSites.mutex.RUnlock()
-	if found := n.siblingSites.bySite[id]; found.sibling != nil && n.siblings.members.GetView().Working.Contains(found.sibling.index) {
-		return found
+	found := n.siblingSites.bySite[id]
+	if found.sibling != nil && !n.siblings.members.GetView().Working.Contains(found.sibling.index) {
+		found.sibling, found.grade = nil, failover.Grade{}
 	}
-	return siblingSite{}
+	return found
+}
+
+func (s *siblingSites) updateSite(id wire.SiteID, change func(*siblingSite)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.bySite[id]
+	change(&entry)
+	if s.bySite[id] = entry; entry == (siblingSite{}) {
+		delete(s.bySite, id)
+	}
 }
 
 // pruneSiblingSites removes the sites that are deleted, or that this member reaches again.
@@ -52,7 +72,11 @@ func (n *Node) pruneSiblingSites(config *snapshot) {
 
 // needsSibling takes nil for a site that is not attached.
 func (n *Node) needsSibling(site *attachedSite) bool {
-	return n.hasSiblings() && site.getState() == health.Down
+	if !n.hasSiblings() {
+		return false
+	}
+	state := site.getState()
+	return state == health.Down || state == health.Suspect && site.hasEdge()
 }
 
 // gradeAccess grades the way from this member to the site id, which is attached or nil.
@@ -61,42 +85,85 @@ func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Gr
 		return w.gradeOwnAccess(attached)
 	}
 	if w.isNoticeDue(noticeSiteQuery, 0, uint32(id)) {
+		w.node.siblingSites.updateSite(id, func(entry *siblingSite) { entry.queriedAt = cmp.Or(entry.queriedAt, w.Now()) })
 		for sibling := range w.node.siblings.allLinks {
 			w.sendDirectSiteMessage(sibling.peer, id, wire.SiteQuery{Site: id})
 		}
 	}
-	if found := w.node.findSiblingSite(id); found.sibling != nil {
+	switch found := w.node.findSiblingSite(id); {
+	case found.sibling != nil:
 		return found.grade
+	case w.awaitsSibling(found) && w.hasBackupSite(id) && (attached == nil || attached.hasEdge()):
+		return doubtfulAccess
 	}
 	return w.gradeOwnAccess(attached)
 }
 
-// answerSiteQuery probes a link that only looks healthy, and leaves the reply to the next query.
-func (w *worker) answerSiteQuery(sender *memberLink, id wire.SiteID) {
-	site := w.node.sites.find(id)
-	if site == nil || !site.hasEdge() || w.node.isCatchingUp(w.Now()) {
-		return
+// awaitsSibling reports whether a working sibling may yet report a link to the site of entry.
+func (w *worker) awaitsSibling(entry siblingSite) bool {
+	pending := w.node.siblings.members.GetView().Working &^ entry.down &^ (1 << w.node.self.Index)
+	return pending != 0 && (entry.queriedAt == 0 || w.Now()-entry.queriedAt < siblingReplyTimeout)
+}
+
+// notifySiblings follows a change of the links of site, which has a backup. The last member to lose that site, and the
+// first to regain it, must not wait for a query.
+func (w *worker) notifySiblings(site *attachedSite) {
+	if !w.node.needsSibling(site) {
+		w.node.siblingSites.updateSite(site.id, func(entry *siblingSite) { *entry = siblingSite{} })
 	}
-	peer, grade := site.getPeer(), site.getGrade()
-	if grade.IsWorking() {
-		peer.ProbeUnlessConfirmed(w.Now()-maxConfirmationAge/4, peer.Selection().SelectProvider(wire.AnyProvider, 0))
-		if w.Now()-peer.GetConfirmedTime() > maxConfirmationAge {
-			return
-		}
+	for sibling := range w.node.siblings.allLinks {
+		w.answerSiteQuery(sibling, site.id)
+	}
+}
+
+// answerSiteQuery probes a link that only looks healthy, and reports it as health.Unconfirmed until a later query.
+func (w *worker) answerSiteQuery(sender *memberLink, id wire.SiteID) {
+	site, grade := w.node.sites.find(id), failover.NewGrade(health.ReportedDown)
+	if site != nil && site.hasEdge() && !w.node.isCatchingUp(w.Now()) {
+		grade = w.gradeOwnAccess(site)
+	}
+	if grade.IsWorking() && !w.confirmAccess(site) {
+		grade = failover.NewGrade(health.Unconfirmed)
 	}
 	w.sendDirectSiteMessage(sender.peer, id, wire.SiteReply{Site: id, Fault: grade.Fault, Doubt: grade.Doubt})
 }
 
+// confirmAccess reports whether the active edge of site has just acknowledged a datagram, and probes it for the next call.
+func (w *worker) confirmAccess(site *attachedSite) bool {
+	peer := site.getPeer()
+	peer.ProbeUnlessConfirmed(w.Now()-maxConfirmationAge/4, peer.Selection().SelectProvider(wire.AnyProvider, 0))
+	return w.Now()-peer.GetConfirmedTime() <= maxConfirmationAge
+}
+
 func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
-	known, table := w.node.findSiblingSite(reply.Site), &w.node.siblingSites
-	reported := siblingSite{sender, failover.Grade{Fault: reply.Fault, Doubt: reply.Doubt}.Join(failover.NewGrade(health.NoFault))}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	switch {
-	case known.sibling == sender && reply.Fault == health.ReportedDown:
-		delete(table.bySite, reply.Site)
-	case known.sibling == sender || reported.grade.IsWorking() && !known.grade.IsWorking():
-		table.bySite[reply.Site] = reported
+	site := w.node.sites.find(reply.Site)
+	if !w.node.needsSibling(site) { // The reply may be outdated when this member's link fails.
+		return
+	}
+	known, isDown := w.node.findSiblingSite(reply.Site), reply.Fault == health.ReportedDown
+	grade := failover.Grade{Fault: reply.Fault, Doubt: reply.Doubt}.Join(failover.NewGrade(health.NoFault))
+	if isDown && known.down.Contains(sender.index) {
+		return
+	}
+	w.node.siblingSites.updateSite(reply.Site, func(entry *siblingSite) {
+		if entry.queriedAt, entry.down = 0, entry.down&^(1<<sender.index); isDown {
+			entry.down.Add(sender.index)
+		}
+		switch {
+		case reply.Fault == health.Unconfirmed:
+		case known.sibling == sender && isDown:
+			entry.sibling, entry.grade = nil, failover.Grade{}
+		case known.sibling == sender || grade.IsWorking() && !known.grade.IsWorking():
+			entry.sibling, entry.grade = sender, grade
+		}
+	})
+	if !w.hasBackupSite(reply.Site) {
+		return
+	}
+	if !isDown {
+		w.announceSiteReturn(reply.Site)
+	} else if site != nil && w.gradeAccess(site.id, site).Fault == health.ReportedDown {
+		w.announceSiteFailure(site)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
-	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/member"
@@ -118,10 +117,7 @@ func (w *worker) HandleLinkChange(peer *mesh.Peer) {
 		site.rankUplinks()
 		w.announceRoles(site)
 		w.node.tracker.AdvanceGeneration()
-		if site.getState() == health.Down && !w.awaitsOtherEdge(site) {
-			w.announceSiteFailure(site)
-		}
-		w.announceSiteReturn(site)
+		w.announceAccessChange(site)
 		w.checkOtherEdge(site, peer)
 	}
 	if changed, ok := peer.Owner.(*memberLink); ok {

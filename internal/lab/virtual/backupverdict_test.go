@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
 func TestBackupSiteGetsNothingDuringATakeoverBetweenEdges(t *testing.T) {
@@ -75,5 +76,40 @@ func TestBackupSiteTakesOverFromAnOwnerWithAMeteredStandby(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestBackupSiteGetsNothingWhileASiblingReachesTheOwner(t *testing.T) {
+	for _, kind := range []trafficKind{voice, large, {interval: 300 * time.Millisecond}} {
+		for _, source := range []int{lhr, sjc} {
+			for index := range 2 {
+				t.Run(fmt.Sprintf("DSCP %d every %v from site %d without member %d", kind.dscp, kind.interval, source, index), func(t *testing.T) {
+					t.Parallel()
+					runBackbone(t, backboneOptions{seed: 198, popCount: 4, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
+						pops := [][]int{{iad}, {lhr}, {sin}, {sin}}
+						pops[sjc], pops[sin] = []int{iad}, []int{sin} // One sender shares the owner's PoP.
+						b.assignSitePoPs(pops)
+						b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+						b.putObjects(v1.NewObject(b.sites[sin].object))
+						isCut := func(pop, site underlay.Endpoint) bool {
+							return pop == b.members[iad][index].endpoint && site.Kind == underlay.KindSite && site.Index == iad
+						}
+						time.AfterFunc(time.Second, func() {
+							b.dropDatagrams(1, func(from, to underlay.Endpoint) bool { return isCut(from, to) || isCut(to, from) })
+						})
+						assert.Empty(b.t, b.measureDeliveries(kind, source, 4*time.Second)[sin], "at the failure")
+						time.Sleep(70 * time.Second)
+						arrivals := b.measureDeliveries(kind, source, 2*time.Second)
+						assert.NotEmpty(b.t, arrivals[iad])
+						assert.Empty(b.t, arrivals[sin], "after a pause")
+
+						b.sites[iad].stop()
+						if arrivals = b.measureDeliveries(kind, source, 3*time.Second); assert.NotEmpty(b.t, arrivals[sin]) {
+							assert.LessOrEqual(b.t, arrivals[sin][0], 1500*time.Millisecond+kind.interval, "after the owner's failure")
+						}
+					})
+				})
+			}
+		}
 	}
 }

@@ -135,6 +135,6 @@ func TestWorkingLinksKeepTheirPortWhileSixLinksFailInTurn(t *testing.T) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		knownbug.ExpectFailure(b.t, "journal/bug-edge-stuck-source-port.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, changedCount) })
+		assert.Zero(b.t, changedCount)
 	})
 }
