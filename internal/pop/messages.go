@@ -6,6 +6,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -14,8 +15,8 @@ import (
 // that PoP's own hops and sites.
 func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Reason {
 	now, sender, tracker := w.Now(), header.Segment(0).PoP(), w.node.tracker
-	if probe, _, ok := wire.ParseMessage[wire.Probe](encoded); ok {
-		w.answerProbe(header, probe)
+	if probe, rest, ok := wire.ParseMessage[wire.Probe](encoded); ok {
+		w.answerProbe(header, probe, len(rest) > 0 && rest[0] == confirmationRequest)
 	} else if reply, _, ok := wire.ParseMessage[wire.ProbeReply](encoded); ok {
 		tracker.HandleProbeReply(now, header.Ingress(), reply)
 	} else if notice, ok := wire.ParseNotice(encoded); ok {
@@ -38,13 +39,16 @@ func (w *worker) handleMessage(header wire.RouteHeader, encoded []byte) drop.Rea
 	return drop.None
 }
 
-func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe) {
+func (w *worker) answerProbe(header wire.RouteHeader, probe wire.Probe, needsConfirmation bool) {
 	reply := wire.ProbeReply{ID: probe.ID, SendTime: probe.SendTime, SiteReason: health.NoFault}
 	if probe.Site != 0 {
 		reply.SiteReason = health.ReportedDown
 		// The ingress may learn of a move before this PoP does, which cannot yet tell a stale session.
 		if site := w.config.policy.Site(probe.Site); site != nil && slices.Contains(w.findSiteMove(site).candidates, w.node.id) {
 			reply.SiteReason = w.getSiteReason(probe.Site, w.node.sites.find(probe.Site))
+			if needsConfirmation {
+				reply.SiteReason = w.requireConfirmation(site, failover.NewGrade(reply.SiteReason)).Reason()
+			}
 			if reply.SiteReason < health.Unresponsive && w.config.policy.HasBackup(site) {
 				w.node.returnSubscribers.addMember(site.ID, header.Ingress())
 			}
@@ -124,7 +128,7 @@ func (w *worker) sendProbe(segments wire.SegmentList, service wire.Service, flow
 		w.sealMessage(&wire.Stamp{
 			Segments: segments, Kind: wire.PayloadRequest, Service: service, FlowLabel: flow.Label, Copy: flow.Copy,
 			EgressMember: egress.selectLink(uint32(probe.Site), 0).index,
-		}, probe)
+		}, probe, w.encodeConfirmationRequest(egress.id, probe)...)
 	}
 }
 

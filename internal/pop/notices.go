@@ -25,6 +25,7 @@ const (
 	noticeMembers
 	noticeMemberLink
 	noticeSiteQuery
+	noticeAccessProbe
 	// noticeLink plus a health.Reason is a wire.Notice.
 	noticeLink
 )

@@ -43,8 +43,9 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 	const maxScore = 2*int(health.NoFault) + 1
 	bestScore, bestDrainRank := -1, uint64(0)
 	var unconfirmed wire.PoPID
+	var drainedAt time.Duration
 	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
-		candidate, ok := w.evaluateEgress(packet, id)
+		candidate, ok := w.evaluateSuccessor(packet, id, drainedAt)
 		if !ok {
 			continue
 		}
@@ -52,6 +53,9 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 		if w.config.isPoPDrained(id) {
 			// A drain must not wait for the other PoP's hold-down.
 			score = 2 * int(min(candidate.rank, health.HeldDown))
+			if candidate.isWorking() {
+				drainedAt = w.findRecentDrain(id)
+			}
 		} else if health.Unresponsive < candidate.rank && candidate.rank <= health.Unconfirmed {
 			unconfirmed = id
 		}
@@ -62,7 +66,7 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 			break
 		}
 	}
-	if best.aggregate != nil && w.config.isPoPDrained(best.aggregate.egress.id) {
+	if best.aggregate != nil && drainedAt == 0 && w.config.isPoPDrained(best.aggregate.egress.id) {
 		best.successor = unconfirmed
 	}
 	return best, bestScore >= 0
@@ -96,8 +100,15 @@ func (s *snapshot) findSiteMove(now time.Duration, site *policy.Site) siteMove {
 // evaluateEgress grades the whole way to the destination site through the PoP id. ok is false if no
 // packet can be sent there.
 func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice egressChoice, ok bool) {
+	return w.evaluateSuccessor(packet, id, 0)
+}
+
+// evaluateSuccessor is evaluateEgress for a PoP that replaces one whose drain began at drainedAt, unless that is 0.
+func (w *worker) evaluateSuccessor(packet *classifiedPacket, id wire.PoPID, drainedAt time.Duration) (choice egressChoice, ok bool) {
 	if id == w.node.id {
-		choice.site = w.gradeAccess(packet.destination.ID, w.node.sites.find(packet.destination.ID))
+		if choice.site = w.gradeAccess(packet.destination.ID, w.node.sites.find(packet.destination.ID)); drainedAt != 0 {
+			choice.site = w.requireConfirmation(packet.destination.Site, choice.site)
+		}
 		choice.rank = choice.site.Rank(packet.class.Service)
 		return choice, true
 	}
@@ -105,9 +116,9 @@ func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice
 	if recipient == nil {
 		return choice, false
 	}
-	var doubtedAt time.Duration
+	doubtedAt := drainedAt
 	if move := w.findSiteMove(packet.destination.Site); !slices.Contains(move.previous, id) {
-		doubtedAt = move.startedAt
+		doubtedAt = max(doubtedAt, move.startedAt)
 	}
 	if connectedAt := max(recipient.getRestartTime(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)

@@ -3,12 +3,14 @@ package pop
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/ippacket"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/wire"
@@ -122,17 +124,30 @@ func (w *worker) answerSiteQuery(sender *memberLink, id wire.SiteID) {
 	if site != nil && site.hasEdge() && !w.node.isCatchingUp(w.Now()) {
 		grade = w.gradeOwnAccess(site)
 	}
-	if grade.IsWorking() && !w.confirmAccess(site) {
-		grade = failover.NewGrade(health.Unconfirmed)
+	if grade.IsWorking() {
+		site.probeUnlessConfirmed(w.Now() - maxConfirmationAge/4)
+		if !site.isJustConfirmed(w.Now()) {
+			grade = failover.NewGrade(health.Unconfirmed)
+		}
 	}
 	w.sendDirectSiteMessage(sender.peer, id, wire.SiteReply{Site: id, Fault: grade.Fault, Doubt: grade.Doubt})
 }
 
-// confirmAccess reports whether the active edge of site has just acknowledged a datagram, and probes it for the next call.
-func (w *worker) confirmAccess(site *attachedSite) bool {
-	peer := site.getPeer()
-	peer.ProbeUnlessConfirmed(w.Now()-maxConfirmationAge/4, peer.Selection().SelectProvider(wire.AnyProvider, 0))
-	return w.Now()-peer.GetConfirmedTime() <= maxConfirmationAge
+// probeUnlessConfirmed probes the active edge, unless it has acknowledged a datagram that was sent after since.
+func (s *attachedSite) probeUnlessConfirmed(since time.Duration) {
+	peer := s.getPeer()
+	peer.ProbeUnlessConfirmed(since, peer.Selection().SelectProvider(wire.AnyProvider, 0))
+}
+
+// isJustConfirmed adds the round trip to maxConfirmationAge, which that of a satellite link exceeds.
+func (s *attachedSite) isJustConfirmed(now time.Duration) bool {
+	peer := s.getPeer()
+	excess := now - peer.GetConfirmedTime() - maxConfirmationAge
+	if excess <= 0 {
+		return true
+	}
+	paths, _ := peer.AppendMeasurements(nil)
+	return slices.ContainsFunc(paths, func(path link.Measurement) bool { return path.RoundTrip >= excess })
 }
 
 func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {

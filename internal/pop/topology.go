@@ -28,6 +28,8 @@ type popEntry struct {
 	digest uint64
 	// undrainedAt is when the last drain ended. The PoP may have just restarted, unnoticed.
 	undrainedAt time.Duration
+	// drainedAt is when this node saw the current drain begin, or 0.
+	drainedAt time.Duration
 	// drainVersion is the topologyVersion in which the current drain began, or 0.
 	drainVersion uint64
 	neighbor     *neighbor
@@ -71,7 +73,9 @@ func (n *Node) compileTopology(next *snapshot) {
 		}
 		if before := previous.findPoP(id); before != nil {
 			if before.endpoint.GetDrained() && entry.endpoint.GetDrained() {
-				entry.drainVersion = before.drainVersion
+				entry.drainVersion, entry.drainedAt = before.drainVersion, before.drainedAt
+			} else if entry.endpoint.GetDrained() {
+				entry.drainedAt = n.mesh.Now()
 			}
 			entry.undrainedAt = before.undrainedAt
 			if before.endpoint.GetDrained() && !entry.endpoint.GetDrained() {

@@ -2,7 +2,6 @@ package virtual
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
@@ -55,13 +53,11 @@ func TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP(t *testing.T) {
 			}
 			return isCut(from, to) || isCut(to, from)
 		})
-		flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(singleCopy, sin, iad), b.startFlow(voice, lhr, iad)}
+		flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(singleCopy, sin, iad), b.startFlow(voice, lhr, iad), b.startFlow(singleCopy, sjc, iad)}
 		time.Sleep(4 * stableTime)
 		outcomes := observeFlows(flows, 10*time.Second, func() { b.setDrained(iad, true) })
 		b.assertMaxGap(outcomes, time.Second)
-		knownbug.ExpectFailure(b.t, "journal/bug-drain-to-unreachable-secondary.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			require.False(t, slices.ContainsFunc(outcomes, func(o outcome) bool { return len(o.lostAt) > 0 }))
-		})
+		b.assertNoLoss(outcomes)
 		assert.False(b.t, b.waitUntilSafeToStop(iad))
 	})
 }

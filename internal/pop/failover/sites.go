@@ -97,6 +97,12 @@ func (t *Target) findUnconfirmedGrade(member wire.MemberIndex, doubtedAt time.Du
 	return Grade{health.NoFault, health.Unconfirmed}, t.answeredBy.Load() != uint32(member) && t.Grade().Reason() > health.Unconfirmed
 }
 
+// IsSiteUnconfirmed reports whether the link from egress to site awaits the probe that GradeSite has asked for.
+func (t *Tracker) IsSiteUnconfirmed(egress wire.PoPID, site wire.SiteID) bool {
+	known := t.findSiteTarget(siteKey{site, egress})
+	return known != nil && known.Grade().Fault == health.Unconfirmed
+}
+
 // maxEvidenceAge covers the interval between the slow probes of a site.
 const maxEvidenceAge = 2 * time.Second
 
