@@ -1,11 +1,17 @@
-# A drain loses packets if the site does not reach its other PoP (open)
+# A drain lost packets if the site did not reach its other PoP (partly open)
 
-**Found by** an independent model tester of the operator tools: 0.1 to 0.5 s of loss, also between members. The drain then waits, as it should.
+- **Found by:** an independent model tester of the operator tools: 0.1 to 0.5 s of loss, also between members. The drain then waits, as it should.
+- **Cause:** an ingress presumed that the secondary PoP reaches the site, and moved flows there at once. A PoP probes no idle edge, so its link looks
+  healthy after the edge has gone silent.
+- **Fix:** a flow with a packet in the first 1.5 s of a drain stays on the drained PoP until the secondary confirms the site. The ingress's probe asks the secondary
+  to wait for an acknowledgement from the edge. Other probes, and so failovers, are unchanged.
+- **Failed attempt:** the doubt at the ingress alone. The secondary answered from the state of its idle link.
+- **Cost:** a flow leaves a drained PoP about 200 ms and a round trip later.
+- **Test:** `TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP`.
 
-**Cause.** An ingress presumes that the secondary PoP reaches the site, and moves flows there at once. It returns after that PoP's notice.
+## Open
 
-**Attempt.** For 500 ms after a drain, the ingress doubted the secondary's link until a probe answered, as after a site move. In virtual time a flow still lost 10 packets, from 537 ms after the drain.
-The likely reason, which was not traced, is that a PoP answers a probe from the state of an idle link, which looks healthy after its edge has gone silent.
-The secondary would have to probe the edge before it answers. That changes every failover, so the attempt was dropped.
-
-**Test.** `TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP` is expected to fail.
+| Case | Why the fix does not extend to it | Test, expected to fail |
+| --- | --- | --- |
+| The first flow of an ingress to the site starts later in the drain, and loses about 0.85 s. | Asking first would send each new flow through the drained PoP, so a busy backbone would never finish a drain. | `TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach` |
+| A member is drained, and the site does not reach the next one. A flow loses about 0.5 s. | An ingress keeps one grade per site and PoP, and chooses the member by a hash. The next member could pass packets back, but may learn of the drain after the ingress, and must not do so after a failure. This was not built. | `TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther` |

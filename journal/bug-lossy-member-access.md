@@ -1,9 +1,12 @@
-# Open: a site stays on a member with lossy access links
+# A site stayed on a member with lossy access links
 
 - **Found by:** an independent model tester that checked a record of packets.
-- **Symptom:** the links between one member and the edges lose 10%. A site with only that PoP loses 10% of its `default` and bulk packets in both
-  directions, beside a clean member. Calls lose 0.1%, thanks to repair copies.
-- **Cause:** an edge grades a lossy member as healthy, and a member passes packets to a sibling only when its own link is down.
-- **Not built:** moving on loss alone. The far more common loss of the site's own line would then move calls to an idle link, which has no repair copies
-  yet. A fix must first test the other member's link, as `Link.SuspectPaths` does between PoPs.
-- **Test:** `TestSiteLeavesAMemberWithLossyAccessLinks`, as an expected failure.
+- **Symptom:** the links between one member and the edges lost 10%. A site with only that PoP lost 10% of its `default` and bulk packets in both
+  directions, beside a clean member.
+- **Cause:** an edge graded a lossy member as healthy, and a member passed packets to a sibling only when its own link was down.
+- **Fix:** while that link is lossy and the link to a sibling is not, both ends send single-copy packets that are not expedited through the sibling. They
+  return if that link turns out lossy too.
+- **Rejected:** moving calls as well. The far more common loss of the site's own line would move them to an idle link, which has no repair copies yet.
+  With those copies, calls lose 0.1%.
+- **Cost:** such packets to the site cross two members. Loss on the site's line moves a flow twice, which can reorder it.
+- **Test:** `TestSiteLeavesAMemberWithLossyAccessLinks`.

@@ -4,11 +4,18 @@
 - **Symptom:** when a provider failed, short trading flows lost 6 to 27 packets. With only one route to a PoP, the death of one of its
   members lost 13.
 - **Cause:** the edge duplicated a packet only after a hint for its flow. The ingress sent a second copy only if the epoch had a second route.
-- **Fix:** the PoP's status lists the DSCPs of the tenant's two-copy rules, and the edge duplicates a flow with such a DSCP until it has a
-  hint. For other rules, the first hint covers all flows to that address for an hour. Without a second route, both copies take the first
+- **Fix:** the PoP's status has a filter that covers the tenant's two-copy rules by DSCP or by port, and the edge duplicates a matching flow until it has a
+  hint. The PoP sends the status as soon as the filter changes. Without a second route, both copies take the first
   one if any of its later PoPs has several members.
-- **Rejected:** duplicating the start of every flow, which doubles short flows. Sending the rules to the edge, which holds no policy.
-- **Cost:** a wrong guess doubles a flow on the access link for one round trip. A single route carries two-copy traffic twice.
-- **Open:** under a rule without a `dscp` selector, or with one that includes 0, the first round trip to each address has one copy on the access link
-  (`TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing`, marked as expected to fail).
-- **Tests:** `TestNewTwoCopyFlowsLoseNothing`, `TestTwoCopiesOnOneRouteSurviveAnEgressMember`.
+- **Failed attempt:** for rules without `dscp`, a hint that covered all flows to an address. The first round trip to each address had one copy.
+- **Rejected:** sending the rules to the edge, which holds no policy.
+- **Cost:** a wrong guess doubles a flow on the access link for one round trip. A rule with neither `dscp` nor ports does that to every flow of the tenant, and each
+  port to about 1 in 32. A single route carries two-copy traffic twice.
+- **Tests:** `TestNewTwoCopyFlowsLoseNothing`, `TestTwoCopiesOnOneRouteSurviveAnEgressMember`, `TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing`.
+
+## Open
+
+In a tenant with backup sites, the first round trip to an address passes one member of the source's PoP (`TestFirstPacketsOfATenantWithBackupSitesSurviveAMember`,
+marked as expected to fail). Two members that get the same packet may disagree on whether the owner is down, and neither knows that the other is alive. If each delivers
+where it sees fit, the packet [reaches two sites](bug-packet-at-two-sites.md). If both may deliver only to the owner, every first round trip is lost while the owner is down. The
+edge therefore uses a second member only once it has a pin for the address.

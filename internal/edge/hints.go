@@ -16,16 +16,14 @@ const (
 	pinRenewalAge, lastingPinRenewalAge = time.Second, 30 * time.Minute
 	// pinLifetime ends that guess.
 	pinLifetime = time.Minute
-	// duplicationLifetime ends a guess that a change of policy has outdated.
-	duplicationLifetime = time.Hour
 )
 
 // treatmentTable caches the PoP's hints for flows that are expedited or duplicated. A wrong or
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
 	// These are from the wire.AccessStatus.
-	duplicatedCodePoints atomic.Uint64
-	hasBackupSites       atomic.Bool
+	duplicatedCodePoints, duplicatedPorts atomic.Uint64
+	hasBackupSites                        atomic.Bool
 
 	mutex         sync.RWMutex
 	byFlow        map[wire.HintedFlow]cachedHint
@@ -39,8 +37,8 @@ type cachedHint struct {
 }
 
 type destinationHint struct {
-	pin                                   wire.Pin
-	pinnedAt, renewalAge, duplicatedUntil time.Duration
+	pin                  wire.Pin
+	pinnedAt, renewalAge time.Duration
 }
 
 // pinState is what the edge knows of the destination site of one packet.
@@ -57,7 +55,7 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 		destination = t.byDestination[wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}]
 	}
 	hint, isKnown := t.byFlow[wire.HintedFlow{FlowLabel: flow.Label(site), DSCP: flow.DSCP}]
-	if !isKnown && (now < destination.duplicatedUntil || wire.CodePointSet(t.duplicatedCodePoints.Load()).Contains(flow.DSCP)) {
+	if !isKnown && t.mayBeDuplicated(flow) {
 		hint.treatment = wire.TreatmentDuplicated
 	}
 	age := now - destination.pinnedAt
@@ -66,6 +64,17 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 	}
 	state.isRecent, state.isReliable = age < destination.renewalAge, age < 2*destination.renewalAge || !t.hasBackupSites.Load()
 	return hint, state
+}
+
+func (t *treatmentTable) mayBeDuplicated(flow *ippacket.Flow) bool {
+	filter := wire.FlowFilter{CodePoints: t.duplicatedCodePoints.Load(), Ports: t.duplicatedPorts.Load()}
+	switch {
+	case filter.MatchesCodePoint(flow.DSCP):
+		return true
+	case flow.HasPorts():
+		return filter.MatchesPort(flow.DestinationPort) || filter.MatchesPort(flow.SourcePort)
+	}
+	return flow.Fragment.IsLater() && filter.Ports != 0
 }
 
 func (t *treatmentTable) applyHint(hint wire.FlowHint) {
@@ -89,10 +98,7 @@ func (t *treatmentTable) applyDestinationHint(now time.Duration, hint wire.Desti
 			entry.renewalAge = lastingPinRenewalAge
 		}
 	}
-	if hint.IsDuplicated {
-		entry.duplicatedUntil = now + duplicationLifetime
-	}
-	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && now >= entry.duplicatedUntil && !t.hasBackupSites.Load() {
+	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && !t.hasBackupSites.Load() {
 		delete(t.byDestination, hint.HintedDestination)
 	}
 }

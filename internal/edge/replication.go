@@ -39,6 +39,8 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 		active = standby
 	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0 && s.pin.isReliable:
 		s.sendDivergentCopy(secondMember, treatment&^wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
+	case secondMember != nil && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && secondMember.canRelieve(active):
+		active = secondMember
 	}
 	s.sendCopy(active, treatment, packet)
 }
@@ -68,4 +70,11 @@ func (n *Node) findWorkingStandby(active *popLink) *popLink {
 		return standby
 	}
 	return nil
+}
+
+// canRelieve reports whether the link to home is lossy and p, the link to its sibling, is not known to be. Expedited
+// packets stay with home: the loss is more often that of the site's line, and only a lossy link sends repair copies.
+func (p *popLink) canRelieve(home *popLink) bool {
+	return home.getPeer().Selection().State() == health.Lossy &&
+		p.getPeer().Selection().State() > health.Lossy && p.isReady.Load() && !p.peers.IsUnresponsive()
 }

@@ -54,7 +54,7 @@ func newResolver[T comparable](values *shardedMap[string, T]) func(string) (T, e
 }
 
 func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *ruleList {
-	list := &ruleList{object: policy, codePoints: map[wire.ClassID]wire.CodePointSet{}}
+	list := &ruleList{object: policy, flowFilters: map[wire.ClassID]wire.FlowFilter{}}
 	for objects := range slices.Chunk(policy.GetRules(), rulesPerBlock) {
 		var selectors selectorColumns
 		block := ruleBlock{rules: make([]Rule, len(objects))}
@@ -64,8 +64,8 @@ func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *
 			if object.GetDeny() {
 				block.denyRules = block.denyRules.add(index)
 			} else {
-				block.rules[index].class = parseValue(parser, "class", object.GetClass(), newResolver(&t.classIDs))
-				list.addCodePoints(block.rules[index].class, selectors.codePoints[index])
+				class := parseValue(parser, "class", object.GetClass(), newResolver(&t.classIDs))
+				block.rules[index].class, list.flowFilters[class] = class, list.flowFilters[class].Union(selectors.buildFlowFilter(index))
 			}
 		}
 		selectors.buildIndexes(&block)

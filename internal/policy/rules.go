@@ -28,8 +28,8 @@ type Rule struct {
 type ruleList struct {
 	object *vasterlinev1.Policy
 	blocks []ruleBlock
-	// codePoints has the DSCPs that the rules of each class name.
-	codePoints map[wire.ClassID]wire.CodePointSet
+	// flowFilters cover the rules of each class.
+	flowFilters map[wire.ClassID]wire.FlowFilter
 }
 
 // ruleBlock matches up to rulesPerBlock consecutive rules at once. The index of each field gives

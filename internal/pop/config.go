@@ -98,6 +98,9 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 		n.compileTopology(&next)
 	}
 	n.snapshot.Store(&next)
+	if slices.ContainsFunc(update.GetPut(), func(object *vasterlinev1.Object) bool { return object.GetSite() == nil }) {
+		n.announceDuplicatedFlows(previous.policy)
+	}
 	if update.GetFull() || len(update.GetDeleted()) > 0 {
 		n.returnSubscribers.removeDeletedSites(table)
 	}

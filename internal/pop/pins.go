@@ -93,9 +93,7 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 		hint.HasPin = hasAuthority && (needsConfirmation || isPinned != (hint.Pin != 0))
 	}
 	hint.IsLasting = hint.HasPin && hint.Pin == 0 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
-	hint.IsDuplicated = expected&wire.TreatmentDuplicated != 0 && expected&^received != 0 &&
-		!w.config.policy.GetDuplicatedCodePoints(destination.Tenant).Contains(w.flow.DSCP)
-	if (hint.HasPin || hint.IsDuplicated) && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
+	if hint.HasPin && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
 		hint.HintedDestination = wire.HintedDestination{Address: w.flow.Destination.As16(), DSCP: w.flow.DSCP}
 		for edge := range source.edges.all {
 			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, hint)

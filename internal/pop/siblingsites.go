@@ -68,7 +68,7 @@ func (n *Node) pruneSiblingSites(config *snapshot) {
 	n.siblingSites.mutex.Lock()
 	defer n.siblingSites.mutex.Unlock()
 	maps.DeleteFunc(n.siblingSites.bySite, func(id wire.SiteID, _ siblingSite) bool {
-		return config.policy.Site(id) == nil || !n.needsSibling(n.sites.find(id))
+		return config.policy.Site(id) == nil || !n.mayUseSibling(n.sites.find(id))
 	})
 }
 
@@ -81,17 +81,26 @@ func (n *Node) needsSibling(site *attachedSite) bool {
 	return state == health.Down || state == health.Suspect && site.hasEdge()
 }
 
-// gradeAccess grades the way from this member to the site id, which is attached or nil.
-func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Grade {
-	if !w.node.needsSibling(attached) {
-		return w.gradeOwnAccess(attached)
-	}
+// mayUseSibling extends needsSibling to an edge whose link is lossy.
+func (n *Node) mayUseSibling(site *attachedSite) bool {
+	return n.needsSibling(site) || n.hasSiblings() && site.getState() == health.Lossy && site.hasEdge()
+}
+
+func (w *worker) querySiblings(id wire.SiteID) {
 	if w.isNoticeDue(noticeSiteQuery, 0, uint32(id)) {
 		w.node.siblingSites.updateSite(id, func(entry *siblingSite) { entry.queriedAt = cmp.Or(entry.queriedAt, w.Now()) })
 		for sibling := range w.node.siblings.allLinks {
 			w.sendDirectSiteMessage(sibling.peer, id, wire.SiteQuery{Site: id})
 		}
 	}
+}
+
+// gradeAccess grades the way from this member to the site id, which is attached or nil.
+func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Grade {
+	if !w.node.needsSibling(attached) {
+		return w.gradeOwnAccess(attached)
+	}
+	w.querySiblings(id)
 	switch found := w.node.findSiblingSite(id); {
 	case found.sibling != nil:
 		return found.grade
@@ -110,7 +119,7 @@ func (w *worker) awaitsSibling(entry siblingSite) bool {
 // notifySiblings follows a change of the links of site, which has a backup. The last member to lose that site, and the
 // first to regain it, must not wait for a query.
 func (w *worker) notifySiblings(site *attachedSite) {
-	if !w.node.needsSibling(site) {
+	if !w.node.mayUseSibling(site) {
 		w.node.siblingSites.updateSite(site.id, func(entry *siblingSite) { *entry = siblingSite{} })
 	}
 	for sibling := range w.node.siblings.allLinks {
@@ -152,7 +161,7 @@ func (s *attachedSite) isJustConfirmed(now time.Duration) bool {
 
 func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 	site := w.node.sites.find(reply.Site)
-	if !w.node.needsSibling(site) { // The reply may be outdated when this member's link fails.
+	if !w.node.mayUseSibling(site) { // The reply may be outdated when this member's link fails.
 		return
 	}
 	known, isDown := w.node.findSiblingSite(reply.Site), reply.Fault == health.ReportedDown
@@ -168,7 +177,7 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 		case reply.Fault == health.Unconfirmed:
 		case known.sibling == sender && isDown:
 			entry.sibling, entry.grade = nil, failover.Grade{}
-		case known.sibling == sender || grade.IsWorking() && !known.grade.IsWorking():
+		case known.sibling == sender || grade.IsWorking() && grade.Reason() > known.grade.Reason():
 			entry.sibling, entry.grade = sender, grade
 		}
 	})
@@ -182,11 +191,17 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 	}
 }
 
-// deliverToSite is deliverPacket, at a sibling if only that reaches the site. attached may be nil.
+// deliverToSite is deliverPacket, at a sibling if only that reaches the site, or only that has a link without loss.
+// Loss moves no expedited packet, which has repair copies here. attached may be nil.
 func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
 	sibling := attached.findTunnelOwner()
 	if w.node.needsSibling(attached) {
 		sibling = w.node.findSiblingSite(delivery.Site).sibling
+	} else if delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) {
+		w.querySiblings(delivery.Site)
+		if found := w.node.findSiblingSite(delivery.Site); found.grade.Reason() > health.PacketLoss {
+			sibling = found.sibling
+		}
 	}
 	if sibling == nil {
 		return w.deliverPacket(attached, delivery, packet)

@@ -6,6 +6,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 	}
 	status.IsSplit, status.SupportsPins = w.hasLastingSplit(site), true
 	status.HasBackupSites = w.config.policy.HasBackupSites(site.Tenant)
-	status.DuplicatedCodePoints = w.config.policy.GetDuplicatedCodePoints(site.Tenant)
+	status.DuplicatedFlows = w.config.policy.GetDuplicatedFlows(site.Tenant)
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)
 	for _, id := range site.PoPs {
@@ -57,6 +58,19 @@ func (w *worker) buildAccessStatus(attached *attachedSite, recipient *mesh.Peer)
 	}
 	status.SiteDigest, status.RoutesDigest = digest.Sum64(), w.config.policy.PrefixDigest(site.Tenant)
 	return status
+}
+
+// announceDuplicatedFlows tells the edges of each tenant whose two-copy rules differ from those of previous.
+func (n *Node) announceDuplicatedFlows(previous *policy.Table) {
+	w := n.workers[0]
+	w.submitTask(func() {
+		w.config = n.snapshot.Load()
+		for attached := range n.sites.all {
+			if site := w.config.policy.Site(attached.id); site != nil && w.config.policy.GetDuplicatedFlows(site.Tenant) != previous.GetDuplicatedFlows(site.Tenant) {
+				w.repeatAccessStatus(attached)
+			}
+		}
+	})
 }
 
 func (w *worker) sendAccessStatus(site *attachedSite) {

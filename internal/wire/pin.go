@@ -38,15 +38,24 @@ type DestinationHint struct {
 	HasPin bool
 	// IsLasting means that only a change of the configuration can outdate Pin.
 	IsLasting bool
-	// IsDuplicated means that some flow to the destination has two copies.
-	IsDuplicated bool
 }
 
 // Type implements Message.
 func (DestinationHint) Type() MessageType { return MessageDestinationHint }
 
-// CodePointSet has one bit per DSCP.
-type CodePointSet uint64
+// FlowFilter matches a superset of the flows of some rules, without telling an edge the rules.
+type FlowFilter struct {
+	// CodePoints has one bit per DSCP, and Ports one per source or destination port modulo 64.
+	CodePoints, Ports uint64
+}
 
-// Contains reports whether the bit of dscp is set.
-func (s CodePointSet) Contains(dscp uint8) bool { return s>>dscp&1 != 0 }
+// Union returns a filter that matches the flows of f and those of other.
+func (f FlowFilter) Union(other FlowFilter) FlowFilter {
+	return FlowFilter{f.CodePoints | other.CodePoints, f.Ports | other.Ports}
+}
+
+// MatchesCodePoint reports whether f matches all flows with dscp.
+func (f FlowFilter) MatchesCodePoint(dscp uint8) bool { return f.CodePoints>>dscp&1 != 0 }
+
+// MatchesPort reports whether f matches all flows from or to port.
+func (f FlowFilter) MatchesPort(port uint16) bool { return f.Ports>>(port%64)&1 != 0 }

@@ -32,10 +32,10 @@ type AccessStatus struct {
 	Edges        EdgeView
 	// IsSplit means that the PoP has no route to the site's other PoP.
 	IsSplit bool
-	// SupportsPins is false for version 0.2.0, whose status ends before DuplicatedCodePoints.
+	// SupportsPins is false for version 0.2.0, whose status ends before DuplicatedFlows.
 	SupportsPins bool
-	// DuplicatedCodePoints lets the edge duplicate the packets of a flow that has no hint yet.
-	DuplicatedCodePoints CodePointSet
+	// DuplicatedFlows lets the edge duplicate the packets of a flow that has no hint yet.
+	DuplicatedFlows FlowFilter
 	// HasBackupSites means that an address of the tenant can need another Pin at any time.
 	HasBackupSites bool
 }
@@ -63,7 +63,7 @@ func (s AccessStatus) Append(buffer []byte) []byte {
 	}
 	buffer = s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
 	if s.SupportsPins {
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.DuplicatedCodePoints))
+		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.DuplicatedFlows.CodePoints), s.DuplicatedFlows.Ports)
 	}
 	return buffer
 }
@@ -82,8 +82,8 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 
 		HasBackupSites: value[0]&accessHasBackupSites != 0,
 	}
-	if status.SupportsPins = len(value) >= accessStatusSize+8; status.SupportsPins {
-		status.DuplicatedCodePoints = CodePointSet(binary.BigEndian.Uint64(value[accessStatusSize:]))
+	if status.SupportsPins = len(value) >= accessStatusSize+16; status.SupportsPins {
+		status.DuplicatedFlows = FlowFilter{binary.BigEndian.Uint64(value[accessStatusSize:]), binary.BigEndian.Uint64(value[accessStatusSize+8:])}
 	}
 	return status, true
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
 func TestBackupSiteGetsNothingDuringATakeoverBetweenEdges(t *testing.T) {
@@ -91,12 +90,7 @@ func TestBackupSiteGetsNothingWhileASiblingReachesTheOwner(t *testing.T) {
 						b.assignSitePoPs(pops)
 						b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
 						b.putObjects(v1.NewObject(b.sites[sin].object))
-						isCut := func(pop, site underlay.Endpoint) bool {
-							return pop == b.members[iad][index].endpoint && site.Kind == underlay.KindSite && site.Index == iad
-						}
-						time.AfterFunc(time.Second, func() {
-							b.dropDatagrams(1, func(from, to underlay.Endpoint) bool { return isCut(from, to) || isCut(to, from) })
-						})
+						time.AfterFunc(time.Second, func() { b.cutAccessLink(b.members[iad][index].endpoint, iad) })
 						assert.Empty(b.t, b.measureDeliveries(kind, source, 4*time.Second)[sin], "at the failure")
 						time.Sleep(70 * time.Second)
 						arrivals := b.measureDeliveries(kind, source, 2*time.Second)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/member"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
@@ -159,8 +158,6 @@ func TestSiteLeavesAMemberWithLossyAccessLinks(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		outcomes := observeFlows(flows, 10*time.Second, func() {})
-		knownbug.ExpectFailure(b.t, "journal/bug-lossy-member-access.md", knownbug.Deterministic, func(t require.TestingT) {
-			require.False(t, slices.ContainsFunc(outcomes, func(o outcome) bool { return len(o.lostAt) > 0 }))
-		})
+		b.assertNoLoss(outcomes)
 	})
 }

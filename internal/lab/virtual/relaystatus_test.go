@@ -47,12 +47,7 @@ func TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
 		require.Equal(b.t, sjc, b.network.topology.Sites[iad].SecondaryPoP)
-		b.dropDatagrams(1, func(from, to underlay.Endpoint) bool {
-			isCut := func(pop, site underlay.Endpoint) bool {
-				return pop == b.pops[sjc].endpoint && site.Kind == underlay.KindSite && site.Index == iad
-			}
-			return isCut(from, to) || isCut(to, from)
-		})
+		b.cutAccessLink(b.pops[sjc].endpoint, iad)
 		flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(singleCopy, sin, iad), b.startFlow(voice, lhr, iad), b.startFlow(singleCopy, sjc, iad)}
 		time.Sleep(4 * stableTime)
 		outcomes := observeFlows(flows, 10*time.Second, func() { b.setDrained(iad, true) })

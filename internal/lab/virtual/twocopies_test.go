@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 var portTrading = trafficKind{0, trading.interval, trading.packetSize}
@@ -81,5 +80,5 @@ func TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing(t *testing.T) {
 			}
 		})
 	}
-	knownbug.ExpectFailure(t, "journal/bug-two-copies-of-new-flows.md", knownbug.Nondeterministic, func(t require.TestingT) { require.Zero(t, lostCount) })
+	require.Zero(t, lostCount)
 }
