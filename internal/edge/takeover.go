@@ -20,6 +20,8 @@ const (
 	minClaimInterval = time.Second
 	// handoverTimeout covers a health check of keepalived and the election after it.
 	handoverTimeout, handoverPollInterval = 5 * time.Second, 20 * time.Millisecond
+	// successorTimeout covers the time that the role of an edge that has just become ready takes to reach the other, with one retry.
+	successorTimeout = time.Second
 	// drainDuration lets the packets arrive that were sent to an edge before it was superseded.
 	drainDuration = time.Second
 )
@@ -29,6 +31,7 @@ type roleState struct {
 	isElected, isStopping  atomic.Bool
 	isActive, hasSuccessor atomic.Bool
 	isTentative, isFaulty  atomic.Bool
+	hasTwoEdges            atomic.Bool
 	quarantineEndsAt       atomic.Int64
 }
 
@@ -66,8 +69,10 @@ func (n *Node) IsActive() bool { return n.role.isActive.Load() }
 // HandOver moves the site's traffic to its other edge, and returns when this one can stop without losing
 // a packet. It makes the node unready for good. Without another edge it does nothing.
 func (n *Node) HandOver(ctx context.Context) {
-	if !n.role.hasSuccessor.Load() {
-		return
+	for startTime := time.Now(); !n.role.hasSuccessor.Load(); {
+		if !n.role.hasTwoEdges.Load() || time.Since(startTime) >= successorTimeout || ctxtime.Sleep(ctx, handoverPollInterval) != nil {
+			return
+		}
 	}
 	n.options.Logger.Info("handing over to the site's other edge")
 	if n.IsActive() { // With both edges in quarantine, neither would deliver a packet of which each gets one copy.
@@ -117,6 +122,7 @@ func (r *receiver) updateTakeover() time.Duration {
 	if r.node.role.isActive.Swap(isActive) != isActive && view.HasTwoEdges {
 		r.node.options.Logger.Info("the site's active edge changed", "is_this_edge", isActive)
 	}
+	r.node.role.hasTwoEdges.Store(view.HasTwoEdges)
 	if r.node.role.hasSuccessor.Store(view.OtherRole > wire.EdgeStopping); !hasView {
 		return state.updateAt
 	}

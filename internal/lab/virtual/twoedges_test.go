@@ -236,3 +236,18 @@ func TestEdgeThatStartedFirstKeepsItsIdentity(t *testing.T) {
 		assert.Empty(b.t, b.pops[iad].node.BuildReport().CopiedNodes, "after restarts")
 	})
 }
+
+func TestEdgeHandsOverToOneThatHasJustBecomeReady(t *testing.T) {
+	runEdgePair(t, false, func(p *edgePair, flows []*flow) {
+		p.assertNoLoss(observeFlows(flows, 3*time.Second, func() {
+			p.hosts[1].HandOver(p.t.Context())
+			p.hosts[1].stop()
+			for p.startHost(1); !p.hosts[1].IsReady(); {
+				time.Sleep(100 * time.Microsecond)
+			}
+			p.gateway.Store(p.hosts[1].queue)
+			p.hosts[0].HandOver(p.t.Context())
+			p.hosts[0].stop()
+		}))
+	})
+}
