@@ -54,6 +54,9 @@ func (w *worker) requireConfirmation(site *policy.Site, grade failover.Grade) fa
 	}
 	if w.isNoticeDue(noticeAccessProbe, 0, uint32(site.ID)) {
 		attached.probeUnlessConfirmed(since)
+		// The last test of an idle link's MTU may be a minute old.
+		peer := attached.getPeer()
+		peer.SuspectPaths(w.Now(), 0, 1<<peer.Selection().SelectProvider(wire.AnyProvider, 0))
 	}
 	return failover.NewGrade(health.Unconfirmed)
 }
