@@ -90,7 +90,7 @@ func TestBackupSiteGetsNothingWhileASiblingReachesTheOwner(t *testing.T) {
 						b.assignSitePoPs(pops)
 						b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
 						b.putObjects(v1.NewObject(b.sites[sin].object))
-						time.AfterFunc(time.Second, func() { b.cutAccessLink(b.members[iad][index].endpoint, iad) })
+						time.AfterFunc(time.Second, func() { b.cutAccessLink(b.members[iad][index].endpoint) })
 						assert.Empty(b.t, b.measureDeliveries(kind, source, 4*time.Second)[sin], "at the failure")
 						time.Sleep(70 * time.Second)
 						arrivals := b.measureDeliveries(kind, source, 2*time.Second)

@@ -26,10 +26,10 @@ func TestFirstPacketsOfATenantWithBackupSitesSurviveAMember(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal/bug-two-copies-of-new-flows.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
 }
 
-// cutAccessLink drops all datagrams between one member of a PoP and the edges of a site.
-func (b *backbone) cutAccessLink(member underlay.Endpoint, siteIndex int) {
+// cutAccessLink drops all datagrams between one member of a PoP and the edges of the site at iad.
+func (b *backbone) cutAccessLink(member underlay.Endpoint) {
 	isCut := func(pop, site underlay.Endpoint) bool {
-		return pop == member && site.Kind == underlay.KindSite && site.Index == siteIndex
+		return pop == member && site.Kind == underlay.KindSite && site.Index == iad
 	}
 	b.dropDatagrams(1, func(from, to underlay.Endpoint) bool { return isCut(from, to) || isCut(to, from) })
 }
@@ -37,7 +37,7 @@ func (b *backbone) cutAccessLink(member underlay.Endpoint, siteIndex int) {
 func TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
-		b.cutAccessLink(b.pops[sjc].endpoint, iad)
+		b.cutAccessLink(b.pops[sjc].endpoint)
 		time.Sleep(4 * stableTime)
 		b.setDrained(iad, true)
 		time.Sleep(2 * time.Second)
@@ -56,7 +56,7 @@ func TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther(t *testing.T)
 		runBackbone(t, backboneOptions{seed: 1, popCount: 3, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
 			b.assignSitePoPs([][]int{{iad}})
 			flows := []*flow{b.startFlow(singleCopy, sin, iad)}
-			b.cutAccessLink(b.members[iad][1-index].endpoint, iad)
+			b.cutAccessLink(b.members[iad][1-index].endpoint)
 			time.Sleep(4 * stableTime)
 			outcomes := observeFlows(flows, 5*time.Second, func() { b.setMemberDrained(b.members[iad][index], true) })
 			b.assertMaxGap(outcomes, recoveryLimit)

@@ -47,7 +47,7 @@ func TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP(t *testing.T) {
 	t.Parallel()
 	runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
 		require.Equal(b.t, sjc, b.network.topology.Sites[iad].SecondaryPoP)
-		b.cutAccessLink(b.pops[sjc].endpoint, iad)
+		b.cutAccessLink(b.pops[sjc].endpoint)
 		flows := []*flow{b.startFlow(singleCopy, iad, sin), b.startFlow(singleCopy, sin, iad), b.startFlow(voice, lhr, iad), b.startFlow(singleCopy, sjc, iad)}
 		time.Sleep(4 * stableTime)
 		outcomes := observeFlows(flows, 10*time.Second, func() { b.setDrained(iad, true) })
