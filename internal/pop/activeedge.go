@@ -35,7 +35,12 @@ func (n *Node) selectActiveEdge(site *attachedSite, claim wire.EdgeClaim) (isNew
 		edges.claim = claim
 	}
 	index, previous := edges.claim.GetEdgeIndex(), edges.active.Load()
-	if active := cmp.Or(edges.byIndex[index].Load(), edges.byIndex[1-index].Load(), previous); active != previous {
+	active := cmp.Or(edges.byIndex[index].Load(), edges.byIndex[1-index].Load(), previous)
+	// An edge is attached a round trip before its session works. Its first status selects it.
+	if !isNewClaim && previous != nil && previous == edges.byIndex[1-index].Load() && active.report.Load() == nil {
+		return false
+	}
+	if active != previous {
 		if edges.active.Store(active); previous != nil {
 			n.tracker.AdvanceGeneration()
 		}

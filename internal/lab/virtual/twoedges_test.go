@@ -251,3 +251,16 @@ func TestEdgeHandsOverToOneThatHasJustBecomeReady(t *testing.T) {
 		}))
 	})
 }
+
+func TestActiveEdgeThatConnectsAfterTheStandbyLosesNothing(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 173, popCount: 3, uplinkCount: 2}, func(b *backbone) {
+		p := b.startTwoEdges(true)
+		p.hosts[0].blockedMembers.Store(1)
+		newPoPFailure(iad)(b)()
+		time.Sleep(2 * stableTime)
+		flows := []*flow{b.startFlow(trafficKind{0, time.Millisecond, 100}, lhr, iad)}
+		time.Sleep(time.Second)
+		b.assertNoLoss(observeFlows(flows, 8*time.Second, func() { p.hosts[0].blockedMembers.Store(0) }))
+	})
+}
