@@ -6,6 +6,7 @@
   An independent model tester of the edge showed the same for a slightly wider route, where over 256 LAN ranges share rules.
 - **Cause:** a rule can select the main table's result by its length, but not by its interface, and `edge guard` runs before the interfaces
   have routes.
-- **Rejected:** refusing the site's own prefixes until the edge runs makes a host with a broken edge unreachable from its LAN.
-  `suppress_ifgroup` needs every uplink to be known, and present, at boot. Neither was built.
+- **Rejected:** refusing the site's own prefixes until the edge runs makes a host with a broken edge unreachable from its LAN. It was not built.
+- **Failed attempt:** in a namespace, the uplink got an interface group, and the LAN rule `suppress_ifgroup`. That refused the ISP's route, but the packet took
+  the uplink again once the interface was recreated, as PPPoE does and as at every boot.
 - **Tests:** `TestNarrowRouteOfUplinkWhileEdgeIsStopped`, marked as expected to fail.
