@@ -30,6 +30,8 @@ type outboundPath struct {
 	isBackoffSoft  atomic.Bool
 	// diverted drains at the rate up to which refused bulk may take other providers.
 	diverted qos.Bucket
+	// lossTests drains at the rate up to which loss tests may load the peer's port.
+	lossTests qos.Bucket
 	// minBulk drains at the rate up to which packets with priority may exceed the grant.
 	minBulk qos.Bucket
 	// throttle limits bulk on a shared link from an overflow until throttleEnd.

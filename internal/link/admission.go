@@ -17,9 +17,11 @@ func (l *Link) Account() *scheduler.Account { return &l.account }
 // Close returns the link's part of the node's ceilings. Poll must not follow.
 func (l *Link) Close() { l.monitor.Scheduler.SetClass(&l.account, scheduler.NoPeer) }
 
-// SetProbeAdmission sets a function that reports whether the path on a provider has spare capacity
-// for a loss test. Poll calls it.
-func (l *Link) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
+// ProbeAdmission reports whether the path on provider has spare capacity for datagramCount probes of a loss test.
+type ProbeAdmission func(now time.Duration, provider wire.ProviderID, datagramCount int) bool
+
+// SetProbeAdmission sets a function that Poll calls.
+func (l *Link) SetProbeAdmission(admitsProbes ProbeAdmission) {
 	l.admitsProbes = admitsProbes
 }
 

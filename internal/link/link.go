@@ -79,7 +79,7 @@ type Link struct {
 	nextRelayAt time.Duration
 	// lastTrafficAt is when customer traffic was last sent on any path.
 	lastTrafficAt time.Duration
-	admitsProbes  func(time.Duration, wire.ProviderID) bool
+	admitsProbes  ProbeAdmission
 	drainOrders   [wire.MaxProviders]uint32
 	// removedBytes keeps the counts of a path cumulative when its provider returns.
 	removedBytes [wire.MaxProviders]struct{ sent, received uint64 }

@@ -59,7 +59,7 @@ type testPriority struct {
 }
 
 func (l *Link) admitBurst(now time.Duration, p *path, priority testPriority, actions *Actions) bool {
-	if l.admitsProbes != nil && !l.admitsProbes(now, p.provider) {
+	if l.admitsProbes != nil && !l.admitsProbes(now, p.provider, testBurstLength) {
 		actions.pollBy(RoundUpToSlowTick(now))
 		return false
 	}

@@ -161,7 +161,7 @@ func TestLossUnderOnePercentMovesNoCall(t *testing.T) {
 
 func TestLossTestNeedsSpareCapacity(t *testing.T) {
 	call := newCallLink(1)
-	call.ends[0].SetProbeAdmission(func(time.Duration, wire.ProviderID) bool { return false })
+	call.ends[0].SetProbeAdmission(func(time.Duration, wire.ProviderID, int) bool { return false })
 	call.probeCount = 0
 	call.runUntil(2*time.Second, call.isLossy)
 	cleanProbeCount := call.probeCount

@@ -138,7 +138,7 @@ func (p *Peer) SetHeartbeat(heartbeat link.Heartbeat) {
 }
 
 // SetProbeAdmission is link.Link.SetProbeAdmission. admitsProbes must not call the peer.
-func (p *Peer) SetProbeAdmission(admitsProbes func(time.Duration, wire.ProviderID) bool) {
+func (p *Peer) SetProbeAdmission(admitsProbes link.ProbeAdmission) {
 	p.updateLink(func() { p.link.SetProbeAdmission(admitsProbes) })
 }
 

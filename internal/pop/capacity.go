@@ -2,6 +2,7 @@ package pop
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"vasterline.dev/vasterline/internal/capacity"
 	"vasterline.dev/vasterline/internal/drop"
@@ -18,6 +19,11 @@ func (n *Node) configureCapacities(next *snapshot) {
 	var peers []*capacity.Peer
 	for peer := range next.allLinks {
 		peers = append(peers, peer.capacity)
+		for _, port := range n.topology.pops[peer.pop.id].GetPorts() {
+			if provider := slices.Index(next.providerNames[:], port.GetProvider()); provider >= 0 {
+				peer.capacity.SetPortCapacity(wire.ProviderID(provider), port.GetCapacityMbps()*1e6)
+			}
+		}
 	}
 	n.capacity.Configure(peers, func(peer *capacity.Peer, provider wire.ProviderID) float64 {
 		for _, port := range n.topology.pops[n.id].GetPorts() {

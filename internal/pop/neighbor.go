@@ -163,8 +163,8 @@ func (n *Node) configureLinks(remote *neighbor, endpoint *vasterlinev1.PopEndpoi
 func (n *Node) addLink(remote *neighbor, endpoint mesh.MemberEndpoint) *memberLink {
 	added := &memberLink{pop: remote, index: endpoint.Index}
 	added.peer, added.capacity = n.mesh.NewPeer(endpoint.PublicKey, mesh.RoleNeighbor, added), capacity.NewPeer(added, remote.id)
-	added.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID) bool {
-		return n.capacity.AdmitsBulk(now, added.capacity, provider, false) // No plan has room for a test at the peer's port.
+	added.peer.SetProbeAdmission(func(now time.Duration, provider wire.ProviderID, datagramCount int) bool {
+		return n.capacity.AdmitLossTest(now, added.capacity, provider, datagramCount)
 	})
 	remote.changedAt.Store(int64(n.mesh.Now()))
 	remote.members.ForgetMember(added.index)
