@@ -63,8 +63,14 @@ func (r *resource) getBoundUtilization(now time.Duration) float64 {
 	case r.hasForeignLoad() && now < r.lowBoundAt+boundLifetime: // On late hosts, a single sum can be 2% too high.
 		return doubtUtilization
 	}
-	shortfall := max(fullBoundFactor-r.getRecentBound(now)/max(r.getCapacity(), 1), 0)
+	shortfall := max(r.getFullBoundFactor()-r.getRecentBound(now)/max(r.getCapacity(), 1), 0)
 	return max(boundUtilization-shortfall, doubtUtilization)
+}
+
+// getFullBoundFactor allows for a summed bound, which is short by part of a datagram per link. Otherwise a healthy
+// shared link would be in doubt, and its limit would leave room for tests of the highest level.
+func (r *resource) getFullBoundFactor() float64 {
+	return fullBoundFactor - sharedSlack*r.getForeignWeight()
 }
 
 // getProvenCapacity is infinite while the link is trusted, so that its load can rise at once.

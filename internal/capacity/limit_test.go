@@ -98,3 +98,16 @@ func TestLimitAfterAnOverflowIsCloseToTheBound(t *testing.T) {
 		assert.GreaterOrEqual(t, limitBps, 8e6)
 	})
 }
+
+func TestSummedBoundOfAHealthySharedLinkIsConclusive(t *testing.T) {
+	l := newTestedLink()
+	l.foreignShare, l.capacityBps = 0.6, 97.8e6
+	l.runFor(2 * doubtTimeout)
+	for range 2 * doubtTimeout / updateInterval {
+		l.runFor(updateInterval)
+		require.False(t, l.isInDoubt(l.now))
+	}
+	l.capacityBps = 96.5e6
+	l.runFor(2 * doubtTimeout)
+	assert.True(t, l.isInDoubt(l.now), "after a cut")
+}

@@ -135,7 +135,7 @@ func (r *resource) recordBound(bound measurement) {
 		r.backoffUntil = 0 // The shares of the cut would delay the plan for the restored capacity by seconds.
 	}
 	r.storeBound(bound)
-	if r.getDemand(bound.measuredAt) >= bound.rateBps*route.TargetUtilization/fullBoundFactor {
+	if r.getDemand(bound.measuredAt) >= bound.rateBps*route.TargetUtilization/r.getFullBoundFactor() {
 		return
 	}
 	r.conclusiveAt = max(r.conclusiveAt, bound.measuredAt)
