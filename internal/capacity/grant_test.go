@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -23,4 +24,18 @@ func TestSmallRateGrantAdmitsFewDatagrams(t *testing.T) {
 		}
 	}
 	assert.InDelta(t, 3, admittedCount, 1, "the rate grant has 2 datagrams a second")
+}
+
+// The member has no load yet and does not measure the port.
+func TestPathOfADeeplyCutPortOutgrowsTheRateGrantOfAnIdleOne(t *testing.T) {
+	const now = time.Hour
+	var node Node
+	peer := NewPeer(nil, 1)
+	node.Configure([]*Peer{peer}, func(*Peer, wire.ProviderID) float64 { return 30e6 })
+	port := &node.ports[0].inbound
+	port.estimate.recordQueue(measurement{5e6, now}, true)
+	port.leader = &controlv1.ResourceLoad{LimitBps: 3.5e6}
+	port.addRates(now, 500e3, 0)
+	peer.paths[0].inbound.load.addRate(80e3)
+	assert.Len(t, node.divideTest(now, 0, &port.resource, func(received *path) *loadMeter { return &received.inbound.load }), 1)
 }

@@ -63,14 +63,19 @@ func (p *path) isHeard(now time.Duration) bool { return now < p.inbound.base.Get
 
 // getMinLoad returns the load up to which a path of a busy port is idle. Such paths have at most a quarter of the capacity.
 func (n *Node) getMinLoad(port *resource) float64 {
-	return min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
+	minLoadBps := min(minCapacityBps, port.getCapacity()/float64(len(n.peers))) / 4
+	if port.estimate.isDeepCut() { // The rate grant of an idle path may be under minLoadBps.
+		return min(minLoadBps, idleBps)
+	}
+	return minLoadBps
 }
 
 // divideTest divides the padding of a port among its loaded paths, in proportion to their loads.
 // From level 1 on, idle paths join if fewer than referenceCount are loaded.
 func (n *Node) divideTest(now time.Duration, provider wire.ProviderID, port *resource, getLoad func(*path) *loadMeter) (shares []testShare) {
 	level, minLoadBps, sumBps := port.getTestLevel(now), minCapacityBps, 0.0
-	if port.isBusy(now) || level > 0 {
+	// On a divided port, an idle path is held to a rate grant that may be under minCapacityBps, so it could not outgrow that.
+	if port.isBusy(now) || level > 0 || port.isDivided(now) {
 		minLoadBps = n.getMinLoad(port)
 	}
 	for _, isIdle := range [...]bool{false, true} {
