@@ -27,6 +27,9 @@ and by a burst of up to 8 datagrams. All links take that burst together when the
 | The limit after an overflow, as a fraction of the bound | 80% | 79%, less the margin for bursts |
 
 In a trace of seed 7, the worst, one member had all the traffic after the cut. About 12 s later, flows returned to the other members, whose shares and rate grants were those of
-idle links. They took over 3 s to grow, because a sender does not report what its rate grant refuses. No fix was tried.
+idle links. The divided rate grant, about 100 kbit/s, was under the load from which a path gets a share of the port, so some paths stayed at it.
 
-**Tests.** `TestLimitHoldsAfterADeepCutOfAPortWithManyLinks` and `TestSmallRateGrantAdmitsFewDatagrams`. For the floors: `TestRandomCapacityCutsWithMembers`, `TestMembersFillAndShareALink` and `TestLimitAfterAnOverflowIsCloseToTheBound`.
+That load is now at most 50 kbit/s on a deeply cut port, and the lower threshold of a busy port also applies to a divided one. The mean of seed 7 went from 61% in 6 runs to 65% in 24,
+and its worst run still has 46%. What remains takes about 3 s: an idle rate grant is 0 while the last second's peak was at the limit, and a sender does not report what its grant refuses.
+
+**Tests.** `TestLimitHoldsAfterADeepCutOfAPortWithManyLinks` and `TestSmallRateGrantAdmitsFewDatagrams`, and `TestPathOfADeeplyCutPortOutgrowsTheRateGrantOfAnIdleOne`. For the floors: `TestRandomCapacityCutsWithMembers`, `TestMembersFillAndShareALink` and `TestLimitAfterAnOverflowIsCloseToTheBound`.

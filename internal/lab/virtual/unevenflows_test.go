@@ -107,7 +107,7 @@ func TestPolicyChangeToBulkLosesNothing(t *testing.T) {
 	}
 }
 
-// The sender's own port and path are almost idle. A rate grant lags the load, so a single second can still reach 89%.
+// The sender's own port and path are almost idle.
 func TestLossTestsFitTheReceiversPort(t *testing.T) {
 	t.Parallel()
 	const runCount = 6
@@ -125,7 +125,7 @@ func TestLossTestsFitTheReceiversPort(t *testing.T) {
 			meanUtilization, maxUtilization = meanUtilization+utilizations[0]/runCount, max(maxUtilization, slices.Max(utilizations))
 		})
 	}
-	t.Logf("mean utilization %.3f", meanUtilization)
+	t.Logf("mean utilization %.3f, highest %.3f", meanUtilization, maxUtilization)
 	assert.Less(t, meanUtilization, 0.87)
-	knownbug.ExpectFailure(t, "journal/bug-loss-test-overflows-port.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Less(t, maxUtilization, 0.87) })
+	assert.Less(t, maxUtilization, 0.87)
 }
