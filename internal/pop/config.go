@@ -1,9 +1,7 @@
 package pop
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/mesh"
@@ -31,15 +29,6 @@ type snapshot struct {
 	moves         map[wire.SiteID]siteMove
 	// reassignments is nil, or shared with all later snapshots.
 	reassignments *reassignments
-}
-
-// siteMove makes the assignment of a site to a new PoP make-before-break: traffic stays on the
-// previous PoPs until a probe shows that the edge has connected to the new one.
-type siteMove struct {
-	previous []wire.PoPID
-	// candidates holds the new PoPs, then the previous ones.
-	candidates []wire.PoPID
-	startedAt  time.Duration
 }
 
 func (s *snapshot) findPoP(id wire.PoPID) *popEntry {
@@ -87,7 +76,7 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 		next.reassignments.addPrefix(now, changed)
 	}
 	for id, move := range next.moves {
-		isAssignedHere := move.startedAt == now && slices.Contains(move.candidates, n.id) && !slices.Contains(move.previous, n.id)
+		isAssignedHere := move.assignedAt[n.id] == now
 		if attached := n.sites.find(id); isAssignedHere && attached != nil && attached.hasEdge() {
 			attached.assignedAt.Store(int64(now))
 		}
@@ -122,19 +111,3 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	return nil
 }
 
-func (s *snapshot) recordMoves(now time.Duration, previous *policy.Table, update *vasterlinev1.ConfigUpdate) {
-	moves := map[wire.SiteID]siteMove{}
-	maps.Copy(moves, s.moves)
-	maps.DeleteFunc(moves, func(_ wire.SiteID, move siteMove) bool { return now-move.startedAt >= wire.MoveOverlap })
-	for _, object := range update.GetPut() {
-		id := wire.SiteID(object.GetSite().GetId())
-		before, after := previous.Site(id), s.policy.Site(id)
-		if before == nil || after == nil || after.CountEdges() == 0 {
-			continue
-		}
-		if slices.ContainsFunc(after.PoPs, func(pop wire.PoPID) bool { return !slices.Contains(before.PoPs, pop) }) {
-			moves[id] = siteMove{before.PoPs, slices.Concat(after.PoPs, before.PoPs), now}
-		}
-	}
-	s.moves = moves
-}

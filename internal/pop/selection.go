@@ -85,18 +85,6 @@ func (s *snapshot) getDrainRank(id wire.PoPID) uint64 {
 	return 0
 }
 
-// findSiteMove returns a move that changes nothing unless site has just been assigned other PoPs.
-func (w *worker) findSiteMove(site *policy.Site) siteMove {
-	return w.config.findSiteMove(w.Now(), site)
-}
-
-func (s *snapshot) findSiteMove(now time.Duration, site *policy.Site) siteMove {
-	if move, isMoving := s.moves[site.ID]; isMoving && now-move.startedAt < wire.MoveOverlap {
-		return move
-	}
-	return siteMove{previous: site.PoPs, candidates: site.PoPs}
-}
-
 // evaluateEgress grades the whole way to the destination site through the PoP id. ok is false if no
 // packet can be sent there.
 func (w *worker) evaluateEgress(packet *classifiedPacket, id wire.PoPID) (choice egressChoice, ok bool) {
@@ -116,10 +104,7 @@ func (w *worker) evaluateSuccessor(packet *classifiedPacket, id wire.PoPID, drai
 	if recipient == nil {
 		return choice, false
 	}
-	doubtedAt := drainedAt
-	if move := w.findSiteMove(packet.destination.Site); !slices.Contains(move.previous, id) {
-		doubtedAt = max(doubtedAt, move.startedAt)
-	}
+	doubtedAt := max(drainedAt, w.findSiteMove(packet.destination.Site).assignedAt[id])
 	if connectedAt := max(recipient.getRestartTime(), w.config.findPoP(id).undrainedAt); w.Now()-connectedAt < siteReconnectTime {
 		doubtedAt = max(doubtedAt, connectedAt)
 	}

@@ -44,7 +44,7 @@ func (n *Node) listOtherMachines(config *snapshot, id wire.SiteID) (machines []w
 	if site == nil {
 		return nil, false
 	}
-	pops := slices.Concat(site.PoPs, config.moves[id].previous)
+	pops := slices.Concat(site.PoPs, config.moves[id].candidates)
 	table := n.routes.Load()
 	// A claim needs every grant, so it is futile while one of the PoPs is unreachable.
 	if !slices.Contains(pops, n.id) || table == nil || slices.ContainsFunc(pops, func(pop wire.PoPID) bool { return slices.Contains(table.UnreachablePoPs, pop) }) {
