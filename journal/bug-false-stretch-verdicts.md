@@ -1,10 +1,13 @@
-# The lab reports stretch when a site changes its PoP
+# The lab reported stretch when a site changed its PoP
 
-**Open.** Found in random scenarios 9013 and 8452.
+**Found in** random scenarios 9013 and 8452.
 
-**Symptom.** A site returns to its primary within a window. The second copy from there is faster than the first copy from the other PoP, and is judged in its place.
-Also, a PoP that fails again within 5 s of a restart with an empty disk counts as having failed once, so the checker can demand its sites' return during a correct hold-down.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A site returned to its primary within a window, and the slower copy from there was judged. | It was faster than the first copy from the other PoP. | The faster copy is chosen for each pair of PoPs of the first copy. With one pair, the rule is unchanged. |
+| The checker demanded the sites' return during a correct hold-down. | A PoP with a lost disk counted as down for 5 s more, which hid a second failure. That time is meant only for `recovery`. | Failures are counted on running processes, as for paths. |
 
-**Failed attempt.** [Two changes to the checker](local-knowledge.md) removed these verdicts. A model's review found that they accept runs that the checker of 0.2.0 rejects, so they were reverted.
+**Failed attempt.** [An earlier version](local-knowledge.md) was reverted, because it accepted runs that the checker of 0.2.0 rejects. So does any fix of a false verdict.
+This one also rejects a run that 0.2.0 accepts, in which a fast second copy after the return hid the stretch before it.
 
-**Test.** `TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns` shows the first case. `TestLostDiskDoesNotMergeTwoFailuresOfAPrimaryPoP` passes with either checker, so no test shows the second.
+**Tests.** `TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns`, `TestSecondCopyAfterAReturnHidesNoEarlierStretch` and `TestLostDiskHidesNoFailureOfAccessLinks`.

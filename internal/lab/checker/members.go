@@ -114,8 +114,8 @@ func (p *phase) summarizeAccess(site, pop, direction int, selectMembers memberSe
 	return best
 }
 
-func (p *phase) hasHealthyAccess(site, pop int) bool {
-	return p.summarizeAccess(site, pop, outbound, selectUp).isHealthy && p.summarizeAccess(site, pop, inbound, selectUp).isHealthy
+func (p *phase) hasHealthyAccess(site, pop int, selectMembers memberSelector) bool {
+	return p.summarizeAccess(site, pop, outbound, selectMembers).isHealthy && p.summarizeAccess(site, pop, inbound, selectMembers).isHealthy
 }
 
 func (p *phase) summarizeUplink(uplink underlay.Endpoint, pop, direction int, selectMembers memberSelector) linkSummary {

@@ -41,12 +41,15 @@ func (d demand) computeLoss(flow *flow) float64 {
 
 func (c *checker) setDemands(current *phase) {
 	current.demandsMbps, current.siteDemandsMbps = make([][2]demand, len(current.pops)), [2]map[int]demand{{}, {}}
+	var backboneFlows []backboneFlow
 	for _, flow := range c.flows {
 		change, _, isAllowed := flow.findChanges(current.Start)
 		if flow.Class == scenario.ClassBulk || !isAllowed || !flow.isSending(current.Start/2+current.End/2) {
 			continue
 		}
-		pops := [2]int{c.findSitePoPs(flow.Source, current.Start)[0], c.findSitePoPs(change.receiver, current.Start)[0]}
+		ingresses, egresses := c.findSitePoPs(flow.Source, current.Start), c.findSitePoPs(change.receiver, current.Start)
+		backboneFlows = append(backboneFlows, backboneFlow{flow, ingresses, egresses})
+		pops := [2]int{ingresses[0], egresses[0]}
 		for direction, site := range [2]int{outbound: flow.Source, inbound: change.receiver} {
 			if total := &current.demandsMbps[pops[direction]][direction]; pops[outbound] != pops[inbound] {
 				*total = total.addFlow(flow, flow.computeWireMbps(2))
@@ -58,6 +61,7 @@ func (c *checker) setDemands(current *phase) {
 			}
 		}
 	}
+	current.cutOverloads = current.computeCutOverloads(backboneFlows)
 	for pop := range current.pops {
 		for provider := range c.Network.Providers {
 			for direction, pathsMbps := range current.sumPathCapacities(pop, provider) {
@@ -107,7 +111,7 @@ func (p *phase) computePoPOverload(flow *flow, receiver int, ingresses, egresses
 	}
 	for direction, pops := range [2][]int{outbound: ingresses, inbound: egresses} {
 		total, site := p.demandsMbps[pops[0]][direction], [2]int{outbound: flow.Source, inbound: receiver}[direction]
-		mustStay := flow.isLowLatency() && !p.pops[pops[0]].isDrained && p.hasHealthyAccess(site, pops[0])
+		mustStay := flow.isLowLatency() && !p.pops[pops[0]].isDrained && p.hasHealthyAccess(site, pops[0], selectUp)
 		for _, pop := range pops[1:] {
 			if secondary := p.demandsMbps[pop][direction]; !mustStay {
 				total.capacity += max(secondary.capacity-secondary.all, 0)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,27 +76,48 @@ func (c comparison) computeStretch() float64 {
 	return float64(c.taken.delay) / float64(max(c.best.delay, time.Microsecond))
 }
 
-// compareCopy returns the slowest and the lossiest path of one copy in the finder's window.
-func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (slowest, lossiest comparison, found bool) {
+// getPoPPair returns the ingress and the egress.
+func (c comparison) getPoPPair() [2]int {
+	return [2]int{getIngress(c.taken.path), getEgress(c.taken.path)}
+}
+
+func compareStretch(a, b comparison) int { return cmp.Compare(a.computeStretch(), b.computeStretch()) }
+
+// compareCopy returns a comparison for each path of one copy in the finder's window.
+func (c *checker) compareCopy(finder *routeFinder, flow *flow, spans []evidence.PathSpan) (comparisons []comparison) {
 	spans = findSpans(spans, finder.window)
 	for index, span := range spans {
 		if !finder.phase.pops[getIngress(span.Path)].hasMajority || index > 0 && c.isRepairedInFlight(spans[index-1].Path, span) {
 			continue
 		}
-		best, exists := finder.findBestRoute(flow, span.Path)
-		if !exists {
-			continue
+		if best, exists := finder.findBestRoute(flow, span.Path); exists {
+			comparisons = append(comparisons, comparison{finder.phase.measurePath(span.Path), best})
 		}
-		current := comparison{finder.phase.measurePath(span.Path), best}
-		if !found || current.computeStretch() > slowest.computeStretch() {
-			slowest = current
-		}
-		if !found || current.taken.loss > lossiest.taken.loss {
-			lossiest = current
-		}
-		found = true
 	}
-	return slowest, lossiest, found
+	return comparisons
+}
+
+// selectFasterCopy returns the paths of the copy whose worst path is faster. If the first copy has several pairs
+// of PoPs, a site has changed its PoP, and the copies of each pair are compared as in a window of their own.
+func selectFasterCopy(first, second []comparison) (selected []comparison) {
+	if len(first) == 0 {
+		return second
+	}
+	var pairs [][2]int
+	for _, compared := range first {
+		if !slices.Contains(pairs, compared.getPoPPair()) {
+			pairs = append(pairs, compared.getPoPPair())
+		}
+	}
+	for _, pair := range pairs {
+		hasOtherPair := func(c comparison) bool { return c.getPoPPair() != pair && slices.Contains(pairs, c.getPoPPair()) }
+		faster, other := slices.DeleteFunc(slices.Clone(first), hasOtherPair), slices.DeleteFunc(slices.Clone(second), hasOtherPair)
+		if len(other) > 0 && slices.MaxFunc(other, compareStretch).taken.delay < slices.MaxFunc(faster, compareStretch).taken.delay {
+			faster = other
+		}
+		selected = append(selected, faster...)
+	}
+	return selected
 }
 
 // isRepairedInFlight reports whether span differs from the previous path only in the providers of
@@ -111,13 +133,12 @@ func (c *checker) isRepairedInFlight(previous wire.SegmentList, span evidence.Pa
 }
 
 func (c *checker) checkFlowStretch(totals *stretchTotals, finder *routeFinder, flow *flow) {
-	slowest, lossiest, found := c.compareCopy(finder, flow, flow.spans[0])
-	if other, otherLossiest, isOtherFound := c.compareCopy(finder, flow, flow.spans[1]); isOtherFound && (!found || other.taken.delay < slowest.taken.delay) {
-		slowest, lossiest, found = other, otherLossiest, true
-	}
-	if !found {
+	comparisons := selectFasterCopy(c.compareCopy(finder, flow, flow.spans[0]), c.compareCopy(finder, flow, flow.spans[1]))
+	if len(comparisons) == 0 {
 		return
 	}
+	slowest := slices.MaxFunc(comparisons, compareStretch)
+	lossiest := slices.MaxFunc(comparisons, func(a, b comparison) int { return cmp.Compare(a.taken.loss, b.taken.loss) })
 	stretch := slowest.computeStretch()
 	totals.samples = append(totals.samples, stretch)
 	if stretch > maxStretch && totals.stretched.addFlow(flow) {
@@ -165,15 +186,20 @@ func (c *checker) checkPrimaryPoPs(totals *stretchTotals, finder *routeFinder, f
 
 // isPrimaryUsable reports whether a site must use its primary PoP for traffic with remotePoP.
 func (c *checker) isPrimaryUsable(finder *routeFinder, site, primary, remotePoP int) bool {
-	isWorking := func(phase *phase) bool { return phase.hasHealthyAccess(site, primary) && phase.hasBackbone(primary) }
-	return !finder.phase.pops[primary].isDrained && isWorking(finder.phase) && !c.hasFailedTwice(finder.phase.Start, isWorking) &&
+	// The time to replace a lost disk would hide a further failure.
+	isWorking := func(p *phase) bool {
+		return p.hasHealthyAccess(site, primary, selectRunning) && p.underlayLoss.hasBackbone(primary)
+	}
+	current := finder.phase
+	return !current.pops[primary].isDrained && current.hasHealthyAccess(site, primary, selectUp) && current.leastLoss.hasBackbone(primary) &&
+		!c.hasFailedTwice(current.Start, isWorking) &&
 		len(finder.findRoutes(primary)[remotePoP]) > 0 && len(finder.findRoutes(remotePoP)[primary]) > 0
 }
 
-// hasBackbone reports whether a PoP is up and exchanges traffic with another one without loss.
-func (p *phase) hasBackbone(pop int) bool {
-	for peer := range p.pops {
-		if peer != pop && max(p.leastLoss[pop][peer], p.leastLoss[peer][pop]) < maxHealthyLoss {
+// hasBackbone reports whether a PoP exchanges traffic with another one without loss.
+func (m lossMatrix) hasBackbone(pop int) bool {
+	for peer := range m {
+		if peer != pop && max(m[pop][peer], m[peer][pop]) < maxHealthyLoss {
 			return true
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/report"
 	"vasterline.dev/vasterline/internal/lab/scenario"
@@ -116,11 +115,28 @@ func TestCopiesAreComparedBetweenTheSamePoPsWhenASiteReturns(t *testing.T) {
 			return outcome{path: newPath(0, 0, 2), secondPath: newPath(1, 0, 2)}
 		})
 		if provider == 0 {
-			f.checkFalseAlarm(t)
+			f.checkRun(t)
 		} else {
 			f.checkRun(t, report.LatencyStretch)
 		}
 	}
+}
+
+// The second copy after the return is the fastest path of the window, and has no stretch.
+func TestSecondCopyAfterAReturnHidesNoEarlierStretch(t *testing.T) {
+	f := newFixture()
+	f.getPath(1, 2, 0).Delay, f.getPath(1, 2, 1).Delay = 70*time.Millisecond, 80*time.Millisecond
+	f.Run.Timeline.Drains = []evidence.Drain{{PoP: 0, Interval: newInterval(0, 99)}}
+	f.addFlow(scenario.ClassTrading, func(sendTime time.Duration) outcome {
+		switch {
+		case sendTime < 19100*time.Millisecond:
+			return outcome{path: newPath(0, 1, 2)}
+		case sendTime < 19500*time.Millisecond:
+			return outcome{path: newPath(1, 1, 2)}
+		}
+		return outcome{path: newPath(0, 0, 2), secondPath: newPath(0, 0, 2)}
+	})
+	f.checkRun(t, report.LatencyStretch)
 }
 
 func TestOnePacketOnAnotherProviderCounts(t *testing.T) {
@@ -164,14 +180,14 @@ func TestLostDiskDoesNotMergeTwoFailuresOfAPrimaryPoP(t *testing.T) {
 	failedTwice.checkRun(t)
 }
 
-// checkFalseAlarm checks a run that keeps every promise, and in which the checker finds too much stretch.
-func (f *fixture) checkFalseAlarm(t *testing.T) {
-	t.Helper()
-	violations := f.recordAndCheck().Violations
-	for _, violation := range violations {
-		require.Equal(t, report.LatencyStretch, violation.Promise)
-	}
-	knownbug.ExpectFailure(t, "journal/bug-false-stretch-verdicts.md", knownbug.Deterministic, func(t require.TestingT) { require.Empty(t, violations) })
+// The access links fail while the PoP still has its 5 s to replace the disk, which count only for recovery.
+func TestLostDiskHidesNoFailureOfAccessLinks(t *testing.T) {
+	f := newFixture()
+	f.addConstantFlow(scenario.ClassVoice, outcome{path: newPath(0, 1, 2)})
+	f.killNodes(newInterval(1, 2), evidence.RolePoP, 0)
+	f.Run.Timeline.NodeOutages[0].IsDiskEmpty = true
+	f.addFault(t, newInterval(3, 4), "{action: set_access, pop: p0, down: true}")
+	f.checkRun(t)
 }
 
 func TestSearchMatchesEnumeration(t *testing.T) {
