@@ -92,5 +92,13 @@ func (m *pool) confirmPort(now, sentAt time.Duration, provider wire.ProviderID) 
 // IsPortDown reports whether nothing that the node sends on provider arrives.
 func (m *pool) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
 
+// IsPortWorking reports whether a port is not down and has recently delivered. A node that has not seen the
+// port fail, because it started later or has too few peers, so agrees with one that has.
+func (m *pool) IsPortWorking(now time.Duration, provider wire.ProviderID) bool {
+	const maxConfirmationAge = time.Minute // It covers two probes of the most idle link.
+	confirmedAt := m.ports[provider].confirmedAt.load()
+	return confirmedAt != 0 && now-confirmedAt < maxConfirmationAge && !m.IsPortDown(provider)
+}
+
 // PortVersion changes when a port fails or recovers. Every link must then be polled.
 func (m *pool) PortVersion() uint64 { return m.portVersion.Load() }

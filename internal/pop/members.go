@@ -79,7 +79,7 @@ func (n *Node) updateMemberStatus() {
 		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().lacksMajority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
 	}
 	for provider := range config.ports.Providers.All() {
-		if !n.mesh.Monitor.IsPortDown(provider) {
+		if n.mesh.Monitor.IsPortWorking(now, provider) {
 			conditions.WorkingPortCount++
 		}
 	}

@@ -62,7 +62,7 @@ func (w *worker) arePortsFull(table *route.Table) bool {
 	}
 	for _, port := range self.ports {
 		index := slices.Index(w.config.providerNames[:], port.GetProvider())
-		if provider := wire.ProviderID(index); index >= 0 && !w.node.mesh.Monitor.IsPortDown(provider) {
+		if provider := wire.ProviderID(index); index >= 0 && w.node.mesh.Monitor.IsPortWorking(w.Now(), provider) {
 			measuredBps, _ := w.node.capacity.GetPortCapacities(provider)
 			spareBps += fullUtilization * cmp.Or(float64(measuredBps), port.GetCapacityMbps()*1e6)
 		}

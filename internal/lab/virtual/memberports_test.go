@@ -1,0 +1,65 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/lab/underlay"
+)
+
+func TestMemberThatStartsDuringAProviderOutageGetsOnlyItsShare(t *testing.T) {
+	runMembers(t, func(b *backbone, _ memberTraffic) {
+		process, initial := b.members[iad][2], b.findHomes()
+		repair := b.network.applyFault("{action: set_paths, providers: b, down: true}")
+		time.Sleep(recoveryLimit)
+		process.stop()
+		b.startMember(process)
+		time.Sleep(rejoinTime)
+		assert.Equal(b.t, initial, b.findHomes(), "during the outage")
+		b.drainAndStopMember(process)
+		b.startMember(process)
+		b.setMemberDrained(process, false)
+		time.Sleep(rejoinTime)
+		repair()
+		time.Sleep(stableTime)
+		assert.Equal(b.t, initial, b.findHomes(), "after the outage")
+	})
+}
+
+func TestMemberThatStartsWithAFailedPortStaysAStandby(t *testing.T) {
+	runMembers(t, func(b *backbone, _ memberTraffic) {
+		process, initial := b.members[iad][0], b.findHomes()
+		process.stop()
+		repair := b.network.applyFault("{action: set_member, pop: iad, member: 0, providers: a, down: true}")
+		b.startMember(process)
+		time.Sleep(rejoinTime)
+		b.assertOnlyShareMoved(initial, process)
+		repair()
+		time.Sleep(rejoinTime)
+		assert.Equal(b.t, initial, b.findHomes())
+	})
+}
+
+// The paths of provider a fail once for the PoP, and twice for its member 0.
+func TestPortFailureOfAMemberLengthensNoHoldDownOfItsPoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 14, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		call := b.startFlow(voice, lhr, iad)
+		time.Sleep(stableTime)
+		bestPaths := b.listFlowPaths(call)
+		require.Equal(b.t, []underlay.PathID{b.network.topology.GetPathID(lhr, iad, 0)}, bestPaths)
+		for _, event := range []string{"set_member, pop: lhr, member: 0", "set_paths"} {
+			repair := b.network.applyFault("{providers: a, down: true, action: " + event + "}")
+			time.Sleep(10 * time.Second)
+			repair()
+			time.Sleep(stableTime + time.Second)
+		}
+		knownbug.ExpectFailure(b.t, "journal/bug-member-port-hold-down.md", knownbug.Deterministic, func(t require.TestingT) {
+			assert.Equal(t, bestPaths, b.listFlowPaths(call))
+		})
+	})
+}
