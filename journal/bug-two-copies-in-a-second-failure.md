@@ -1,9 +1,17 @@
-# Two-copy classes lose packets in a second failure
+# Two-copy classes lost packets in a second failure
 
-**Open.** Found in the work on [hedging](hedging.md). The manual had listed it as a condition of the promise.
+**Found in** the work on [hedging](hedging.md). The manual had listed it as a condition of the promise.
 
-**Symptom.** Without a controller, provider `a` fails, and `b` 2.6 s later. `trading` loses nothing in the first outage, and up to 12 packets of a flow in the second.
+**Symptom.** Without a controller, provider `a` failed, and `b` 2.6 s later. `trading` lost up to 12 packets of a flow in the second outage.
 
-**Cause.** By inference: only the controller plans disjoint routes, so a local failover can put both copies on one provider. No fix was tried.
+**Cause.** A hop replaced a failed provider with its best one, which the other copy often used. Transit sees only one copy's list.
 
-**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`.
+**Fix.** The ingress names a substitute in the unused provider field of the first segment. A PoP of 0.2.0 ignores it.
+
+**Rejected.** Sending the copy on two providers needs no field, but adds load that nobody has planned.
+
+**Cost.** Until the next epoch, the substitute may be slower than the best provider.
+
+**Open.** The copies share a provider if the other copy's route uses all that are left, or if both take backups. So flapping providers can still cost packets.
+
+**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers.

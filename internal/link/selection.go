@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -68,6 +69,20 @@ func (s Selection) SelectProvider(preferred wire.ProviderID, copyNumber uint8) w
 		return wire.ProviderID(s >> selectionFirstShift & 15)
 	}
 	return wire.ProviderID(s >> selectionSecondShift & 15)
+}
+
+// SelectProviderExcept returns one of the best providers that is not in excluded, if there is one. Two copies get different ones if they can.
+func (s Selection) SelectProviderExcept(excluded ProviderSet, copyNumber uint8) (provider wire.ProviderID, ok bool) {
+	candidates, first, second := s.GetBestProviders()&^excluded, s.SelectProvider(wire.AnyProvider, 0), s.SelectProvider(wire.AnyProvider, 1)
+	if copyNumber != 0 && candidates.Len() > 1 {
+		candidates &^= 1 << first
+	}
+	for _, preferred := range [...]wire.ProviderID{first, second} {
+		if candidates.Contains(preferred) {
+			return preferred, true
+		}
+	}
+	return wire.ProviderID(bits.TrailingZeros8(uint8(candidates))), candidates != 0
 }
 
 // IsHeldDown reports whether the path on provider works, and is avoided only because it failed recently.

@@ -6,6 +6,7 @@ import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/mesh"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"
@@ -30,6 +31,8 @@ type classifiedPacket struct {
 	secondCopyCount uint8
 	// isDiscarded marks the second copy of wire.TreatmentExclusive, which only causes probes and hints.
 	isDiscarded bool
+	// otherCopyProviders holds the planned providers of the other copy of a two-copy class.
+	otherCopyProviders link.ProviderSet
 }
 
 // selectEgressLink gives the copies of a packet to one member, unless the destination's edge eliminates them.
@@ -208,6 +211,11 @@ func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentLi
 
 		HasThirdCopy: packet.hasThirdCopy(),
 		EgressMember: recipient.index,
+	}
+	if packet.otherCopyProviders != 0 {
+		if next := w.config.findNeighbor(segments[1].PoP()); next != nil {
+			stamp.Substitute, stamp.HasSubstitute = next.getLink().peer.Selection().SelectProviderExcept(packet.otherCopyProviders, copyNumber)
+		}
 	}
 	header, payload, reason := w.beginRouted(&stamp, provider, wire.DestinationSize+packet.Size()+wire.TagSize)
 	if header != nil {

@@ -3,6 +3,7 @@ package pop
 import (
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/scheduler"
@@ -42,8 +43,10 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 	}
 	first, second := egress.extendRoute(chosen.Copies[0]), egress.extendRoute(chosen.Copies[1])
 	hasSecond, isHedged := packet.class.Copies > 1 && second.Target != nil, false
+	packet.otherCopyProviders = listProviders(second.Segments)
 	switch {
 	case hasSecond && packet.Tag.IsDivergent: // Another machine sends the other copy.
+		packet.otherCopyProviders = listProviders(chosen.Copies[1-packet.plannedCopy].Segments)
 		first, hasSecond = egress.extendRoute(chosen.Copies[packet.plannedCopy]), false
 	case !hasSecond && packet.class.Copies > 1 && !packet.Tag.IsDivergent && w.hasRedundantMembers(first.Segments):
 		second, hasSecond = first, true
@@ -74,7 +77,20 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 	if !hasSecond {
 		return reason
 	}
+	if packet.otherCopyProviders != 0 {
+		packet.otherCopyProviders = listProviders(first.Segments)
+	}
 	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
+}
+
+// listProviders returns the providers that the hops of segments prefer.
+func listProviders(segments wire.SegmentList) (providers link.ProviderSet) {
+	for index := 1; index < segments.Len(); index++ {
+		if provider := segments[index].Provider(); provider != wire.AnyProvider {
+			providers.Add(provider)
+		}
+	}
+	return providers
 }
 
 // hasRedundantMembers reports whether two copies along segments take different members of some PoP after this one.

@@ -70,6 +70,9 @@ type Stamp struct {
 	Copy uint8
 	// HasThirdCopy is RouteHeader.HasThirdCopy.
 	HasThirdCopy bool
+	// Substitute is RouteHeader.GetSubstitute. It is encoded only with HasSubstitute, and without HasThirdCopy.
+	Substitute    ProviderID
+	HasSubstitute bool
 	// The payload is sealed between these members of the first and the last PoP.
 	IngressMember, EgressMember MemberIndex
 }
@@ -90,11 +93,13 @@ func (s *Stamp) Encode(buffer []byte) RouteHeader {
 	}
 	if s.HasThirdCopy {
 		binary.BigEndian.PutUint16(header[routeSegmentsOffset:], uint16(NewSegment(s.Segments[0].PoP(), thirdCopyMarker)))
+	} else if s.HasSubstitute {
+		binary.BigEndian.PutUint16(header[routeSegmentsOffset:], uint16(NewSegment(s.Segments[0].PoP(), s.Substitute)))
 	}
 	return header
 }
 
-// thirdCopyMarker replaces the provider of the first segment, which no version reads.
+// thirdCopyMarker replaces the provider of the first segment, which leads to no hop.
 const thirdCopyMarker = AnyProvider - 1
 
 // PayloadID selects the key and nonce of a sealed payload. Together with the ingress and egress
@@ -154,6 +159,12 @@ func (h RouteHeader) Copy() uint8 { return h[routeFlagsOffset] & 1 }
 // another then cannot conclude that no other edge has one.
 func (h RouteHeader) HasThirdCopy() bool { return h.Segment(0).Provider() == thirdCopyMarker }
 
+// GetSubstitute returns the provider that a hop prefers if its planned one is down, because the other copy does not use it.
+func (h RouteHeader) GetSubstitute() (provider ProviderID, ok bool) {
+	provider = h.Segment(0).Provider()
+	return provider, provider < MaxProviders
+}
+
 // Class returns the class whose route the packet follows.
 func (h RouteHeader) Class() ClassID { return ClassID(h[routeClassOffset]) }
 
@@ -184,9 +195,7 @@ func (h RouteHeader) Segments() SegmentList {
 	for index := range h.SegmentCount() {
 		list[index] = h.Segment(index)
 	}
-	if h.HasThirdCopy() {
-		list[0] = NewSegment(list[0].PoP(), AnyProvider)
-	}
+	list[0] = NewSegment(list[0].PoP(), AnyProvider)
 	return list
 }
 

@@ -36,13 +36,28 @@ func TestTimestampsSubtractAcrossAWrap(t *testing.T) {
 	assert.Equal(t, -2*time.Second, before.Sub(after))
 }
 
+func TestSubstituteIsNoPartOfTheSegmentList(t *testing.T) {
+	for _, hasThirdCopy := range []bool{false, true} {
+		for _, hasSubstitute := range []bool{false, true} {
+			stamp := sampleStamp
+			stamp.Substitute, stamp.HasSubstitute, stamp.HasThirdCopy = MaxProviders-1, hasSubstitute, hasThirdCopy
+			header := stamp.Encode(make([]byte, MaxRouteHeaderSize))
+			substitute, ok := header.GetSubstitute()
+			assert.Equal(t, hasSubstitute && !hasThirdCopy, ok)
+			assert.Equal(t, ok, substitute == stamp.Substitute)
+			assert.Equal(t, hasThirdCopy, header.HasThirdCopy())
+			assert.Equal(t, stamp.Segments, header.Segments())
+		}
+	}
+}
+
 func TestRouteHeaderRoundTrip(t *testing.T) {
 	encoded := sampleStamp.Encode(make([]byte, MaxRouteHeaderSize))
 	id := PayloadID{Counter: MaxCounter, Key: 200, Space: SpaceCount - 1}
 	encoded.SetPayloadID(id)
 	header, payload, ok := ParseRouteHeader(append(encoded, "payload"...))
 	require.True(t, ok)
-	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy(), header.HasThirdCopy(), header.Ingress().Index, header.Egress().Index})
+	assert.Equal(t, sampleStamp, Stamp{header.Epoch(), header.Segments(), header.FlowLabel(), header.Class(), header.Kind(), header.Service(), header.Copy(), header.HasThirdCopy(), 0, false, header.Ingress().Index, header.Egress().Index})
 	assert.Equal(t, id, header.PayloadID())
 	assert.Equal(t, "payload", string(payload))
 	assert.Equal(t, "1 -2-> 4095 -0-> 7 -7-> 8", header.Segments().String())

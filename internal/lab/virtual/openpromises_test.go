@@ -19,20 +19,6 @@ import (
 	"vasterline.dev/vasterline/internal/udpio"
 )
 
-func TestTwoCopiesLoseNothingInASecondProviderOutage(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 2, popCount: 5}, func(b *backbone) {
-		flows := b.startMesh(trading)
-		b.isHeadless.Store(true)
-		b.assertNoLoss(observeFlows(flows, 2*time.Second, func() { b.network.applyFault("{action: set_paths, down: true, providers: a}") }))
-		outcomes := observeFlows(flows, 2*time.Second, func() { b.network.applyFault("{action: set_paths, down: true, providers: b}") })
-		b.assertMaxGap(outcomes, recoveryLimit)
-		knownbug.ExpectFailure(b.t, "journal/bug-two-copies-in-a-second-failure.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			assert.Zero(t, countLostPackets(outcomes))
-		})
-	})
-}
-
 // TestDisturbancesMoveNoCall omits the controller.
 func TestJitterMovesNoCallWithAController(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +82,23 @@ func TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing(t *testing.T) {
 		})
 	}
 	require.Zero(t, lostCount)
+}
+
+func TestTwoCopiesLoseNothingInASecondProviderOutage(t *testing.T) {
+	for _, first := range "abcd" {
+		for _, second := range strings.ReplaceAll("abcd", string(first), "") {
+			t.Run(fmt.Sprintf("%c then %c", first, second), func(t *testing.T) {
+				t.Parallel()
+				runBackbone(t, backboneOptions{seed: 2, popCount: 5}, func(b *backbone) {
+					flows := b.startMesh(trading)
+					b.isHeadless.Store(true)
+					for _, provider := range []rune{first, second} {
+						b.assertNoLoss(observeFlows(flows, 2*time.Second, func() {
+							b.network.applyFault(fmt.Sprintf("{action: set_paths, down: true, providers: %c}", provider))
+						}))
+					}
+				})
+			})
+		}
+	}
 }
