@@ -5,4 +5,4 @@
 - **Cause:** backups had to avoid all transit PoPs of the route, and a local detour has only one.
 - **Fix:** such a route gets a backup around each transit PoP and each hop that has one.
 - **Cost:** a few more searches and backups, only for those pairs. Two faults can still need the controller.
-- **Test:** `TestFlowsFindTwoTransitPoPsWithoutTheController`.
+- **Test:** `TestFlowsFindTwoTransitPoPsWithoutTheController`, and `TestSingleFailuresOfSparseBackbones`, which passed 60 of 60 seeds.

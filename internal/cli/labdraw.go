@@ -8,13 +8,18 @@ import (
 
 func newLabDrawCommand() *cobra.Command {
 	var seed int64
+	var isSmall bool
 	command := &cobra.Command{
 		Use:     "draw",
 		Short:   "Print a random scenario with overlapping faults of every kind",
 		Example: "  vasterline lab draw --seed 7 > chaos.yaml && vasterline lab run chaos.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			drawn, err := chaos.DrawScenario(seed)
+			drawScenario := chaos.DrawScenario
+			if isSmall {
+				drawScenario = chaos.DrawSmallScenario
+			}
+			drawn, err := drawScenario(seed)
 			if err != nil {
 				return err
 			}
@@ -26,5 +31,6 @@ func newLabDrawCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Int64Var(&seed, "seed", 1, "the same seed gives the same scenario")
+	command.Flags().BoolVar(&isSmall, "small", false, "draw 2 to 4 PoPs with unequal providers, offline sites and bursts")
 	return command
 }

@@ -93,43 +93,52 @@ type generator struct {
 
 // DrawScenario returns the same scenario for the same seed.
 func DrawScenario(seed int64) (*scenario.Scenario, error) {
-	random := rand.New(rand.NewPCG(uint64(seed), 0))
-	var popNames []string
-	for _, city := range world.ListCities()[:8+random.IntN(9)] {
-		popNames = append(popNames, city.Code)
-	}
-	var redundantPoPs []string
-	for _, index := range random.Perm(len(popNames))[:3] {
-		redundantPoPs = append(redundantPoPs, popNames[index])
-	}
-	uplinks := []string{"0", "1"}[:1+random.IntN(2)]
-	g := generator{random, map[string][]string{
-		"pop":       popNames,
-		"victim":    slices.Concat(popNames, slices.Repeat([]string{scenario.PoPBusiestHome, scenario.PoPBusiestTransit}, 4)),
-		"redundant": redundantPoPs,
-		"uplink":    uplinks,
-		"provider":  world.ListProviders(),
-		"replicas":  {"leader", "follower", "minority", "majority", "all"},
-		"percent":   {"30", "100"},
-	}}
-	header := fmt.Sprintf(headerTemplate, seed, len(popNames), redundantPoPs[0], redundantPoPs[1], redundantPoPs[2], len(uplinks))
+	g := newGenerator(rand.New(rand.NewPCG(uint64(seed), 0)), 8, 16, 3)
+	redundantPoPs := g.choices["redundant"]
+	header := fmt.Sprintf(headerTemplate, seed, len(g.choices["pop"]), redundantPoPs[0], redundantPoPs[1], redundantPoPs[2], len(g.choices["uplink"]))
 	result, err := scenario.Parse("chaos", []byte(g.expandTemplate(header)))
 	if err != nil {
 		return nil, err
 	}
+	return result, g.addRounds(result, g.Perm(len(faultTemplates)), faultsPerRound)
+}
+
+// newGenerator draws the PoPs, redundantCount of them with several members, and the uplinks.
+func newGenerator(random *rand.Rand, minPoPCount, maxPoPCount, redundantCount int) generator {
+	var popNames []string
+	for _, city := range world.ListCities()[:minPoPCount+random.IntN(maxPoPCount-minPoPCount+1)] {
+		popNames = append(popNames, city.Code)
+	}
+	var redundantPoPs []string
+	for _, index := range random.Perm(len(popNames))[:redundantCount] {
+		redundantPoPs = append(redundantPoPs, popNames[index])
+	}
+	return generator{random, map[string][]string{
+		"pop":       popNames,
+		"victim":    slices.Concat(popNames, slices.Repeat([]string{scenario.PoPBusiestHome, scenario.PoPBusiestTransit}, 4)),
+		"redundant": redundantPoPs,
+		"uplink":    []string{"0", "1"}[:1+random.IntN(2)],
+		"provider":  world.ListProviders(),
+		"replicas":  {"leader", "follower", "minority", "majority", "all"},
+		"percent":   {"30", "100"},
+	}}
+}
+
+// addRounds adds a fault for each index into faultTemplates, and sets the duration.
+func (g generator) addRounds(result *scenario.Scenario, templateIndexes []int, roundSize int) error {
 	result.Duration = firstRoundTime
-	for templateIndexes := range slices.Chunk(g.Perm(len(faultTemplates)), faultsPerRound) {
-		for _, index := range templateIndexes {
+	for round := range slices.Chunk(templateIndexes, roundSize) {
+		for _, index := range round {
 			event, err := g.drawEvent(faultTemplates[index], result.Duration)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			result.Events = append(result.Events, event)
 		}
 		result.Duration += roundDuration
 	}
 	slices.SortStableFunc(result.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	return result, nil
+	return nil
 }
 
 func (g generator) drawEvent(template string, roundStart time.Duration) (scenario.Event, error) {

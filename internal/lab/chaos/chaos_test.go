@@ -39,3 +39,20 @@ func TestDrawnFileIsValidRepeatableAndHasEveryAction(t *testing.T) {
 		require.GreaterOrEqual(t, overlapCount, 12)
 	}
 }
+
+func TestSmallScenarioIsValidAndOutlastsASessionKey(t *testing.T) {
+	popCounts := map[int]bool{}
+	for seed := range int64(30) {
+		drawn, err := DrawSmallScenario(seed)
+		require.NoError(t, err)
+		file, err := drawn.Marshal()
+		require.NoError(t, err)
+		parsed, err := scenario.Parse("small.yaml", file)
+		require.NoError(t, err)
+		_, err = plan.Build(parsed, 0)
+		require.NoError(t, err)
+		require.Greater(t, parsed.Duration, 6*time.Minute)
+		popCounts[parsed.Underlay.PoPs] = true
+	}
+	require.Equal(t, map[int]bool{2: true, 3: true, 4: true}, popCounts)
+}

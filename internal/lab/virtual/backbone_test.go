@@ -56,6 +56,8 @@ type backbone struct {
 	pops    []*popProcess
 	sites   []*siteProcess
 	flows   []*flow
+	// packetsPerPort is that of every second new flow of the default class.
+	packetsPerPort int
 	// isHeadless cuts every PoP off from the planner.
 	isHeadless atomic.Bool
 	authority  *pki.Authority

@@ -23,6 +23,8 @@ import (
 const (
 	flowPort      = 9
 	maxFlightTime = 600 * time.Millisecond
+	// A flow with packetsPerPort uses the destination ports from firstRotatedPort in turn.
+	firstRotatedPort, rotatedPortCount = 61000, 1000
 )
 
 // trafficKind is an open-loop packet stream.
@@ -43,6 +45,8 @@ type flow struct {
 	trafficKind
 	source, destination int
 	header              ippacket.Flow
+	// packetsPerPort, if set, makes the flow a series of short ones.
+	packetsPerPort int
 	// allowedSite, if set, may get the packets instead, as the next owner of the address. They count as lost.
 	allowedSite atomic.Pointer[int]
 
@@ -58,7 +62,11 @@ func (f *flow) String() string {
 func (f *flow) buildPacket(sequence int) []byte {
 	payload := bytes.Repeat([]byte{byte(sequence)}, f.packetSize-ippacket.IPv4HeaderSize-ippacket.UDPHeaderSize)
 	binary.BigEndian.PutUint32(payload, uint32(sequence))
-	return ippacket.AppendUDP(nil, &f.header, payload)
+	header := f.header
+	if f.packetsPerPort > 0 {
+		header.DestinationPort = uint16(firstRotatedPort + sequence/f.packetsPerPort%rotatedPortCount)
+	}
+	return ippacket.AppendUDP(nil, &header, payload)
 }
 
 func (b *backbone) startFlow(kind trafficKind, source, destination int) *flow {
@@ -73,6 +81,9 @@ func (b *backbone) scheduleFlow(kind trafficKind, source, destination int, start
 		Source: getSiteAddress(source), Destination: getSiteAddress(destination),
 		SourcePort: uint16(len(b.flows)), DestinationPort: flowPort, Protocol: ippacket.ProtocolUDP, DSCP: kind.dscp,
 	}}
+	if kind.dscp == 0 && len(b.flows)%2 == 0 {
+		started.packetsPerPort = b.packetsPerPort
+	}
 	b.flows = append(b.flows, started)
 	phase := time.Duration(b.random.Int64N(int64(kind.interval)))
 	b.startTask(func(ctx context.Context) error {
@@ -103,7 +114,7 @@ func (b *backbone) startMesh(kind trafficKind) (flows []*flow) {
 // receivePacket fails the test on a packet that is changed, repeated or at the wrong site.
 func (b *backbone) receivePacket(site int, packet []byte) {
 	var header ippacket.Flow
-	if !ippacket.Parse(packet, &header) || header.DestinationPort != flowPort {
+	if !ippacket.Parse(packet, &header) || header.DestinationPort != flowPort && (b.packetsPerPort == 0 || header.DestinationPort < firstRotatedPort) {
 		select {
 		case b.sites[site].otherPackets <- bytes.Clone(packet):
 		default:

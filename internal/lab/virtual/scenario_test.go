@@ -36,7 +36,8 @@ type player struct {
 
 // playScenario fails the test on each violation that the lab's checker finds. It omits changes of prefixes and,
 // without -scenario-bulk, bulk traffic and capacity limits. A fault of replicas is a partition of all PoPs.
-func playScenario(t *testing.T, description *scenario.Scenario) {
+// Each of preparations changes the converged backbone before the traffic starts.
+func playScenario(t *testing.T, description *scenario.Scenario, preparations ...func(*backbone)) {
 	planned, err := plan.Build(description, 0)
 	require.NoError(t, err)
 	options := backboneOptions{
@@ -50,6 +51,9 @@ func playScenario(t *testing.T, description *scenario.Scenario) {
 	runBackbone(t, options, func(b *backbone) {
 		if *hasScenarioBulk {
 			b.assignTenants(planned)
+		}
+		for _, prepare := range preparations {
+			prepare(b)
 		}
 		topology, run := b.network.topology, &evidence.Run{Duration: description.Duration}
 		p := &player{
