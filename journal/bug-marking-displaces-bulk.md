@@ -1,11 +1,21 @@
-# A tenant that marks everything displaces other tenants' bulk
+# A tenant that marks everything displaced other tenants' bulk (partly open)
 
-**Open.** Found by runs in virtual time, during [the work on contention](contention.md).
+**Found by** runs in virtual time, during [the work on contention](contention.md).
 
-**Cause.** The solver places latency classes before bulk, and demands are reported by class, not by tenant. Tenants are equal only within one class on one route.
-So a tenant without `class_rates_mbps` that marks its transfers as voice takes capacity from all bulk: in the test, 0.02 of 4 Mbit/s arrive. Within a class, it can gain a third of a route by opening flows.
+**Symptom.** A tenant without `class_rates_mbps` marked 30 Mbit/s of transfers as voice, on 20 Mbit/s. Of another tenant's 4 Mbit/s of bulk, 0.02 arrived.
 
-**No fix was tried.** A minimum for bulk would drop real calls after a cut, because nothing tells them from marked transfers. A fix needs demands by tenant in the reports and the solver.
-Until then, an operator sets `class_rates_mbps` on each site. The excess then travels as bulk, where tenants are equal.
+**Cause.** The solver places latency classes before bulk, and caps them only against each other.
 
-**Test.** `TestTenantThatMarksEverythingDisplacesNoBulk`.
+**Fix.** The ingress of a capped expedited demand reports by how much its largest tenant exceeds the next, if that tenant sends large packets. If the demand
+is over 1.5 times its cap, that part competes with bulk as an equal. In the test, all 4 Mbit/s arrive.
+
+**Cost.** Video calls in an expedited class that are overloaded that much lose more. Such a solve fills the network twice more. Another tenant's
+calls that start during the flood have the lower cap until the next epoch. The report has a new field, which 0.2.0 ignores.
+
+**Open.**
+
+- Transfers that fit still displace bulk, and so can TCP, which slows down until it fits. No fix exists: they look like video calls, which may lose at most 1% while a route has room,
+  and bulk must leave a link at 85%. Only the operator can tell them apart, with `class_rates_mbps`.
+- A demand of under 1.5 times its cap, two equal floods between the same PoPs, and floods of small packets keep their priority. So does `default`, whose excess spills to other PoPs.
+
+**Tests.** `TestTenantThatMarksEverythingDisplacesNoBulk`, `TestOverloadOfRealCallsDoesNotYieldToBulk`, and for the open case `TestMarkedTransfersThatFitDisplaceNoBulk`.

@@ -19,7 +19,9 @@ Two members also dropped different copies, and the destination got the union.
 A member of version 0.2.0 counts the records as drops.
 
 **Open.** Without the LAN, each member grants the whole rate. A detour through another PoP is too slow for a line's queue. Equal shares would halve
-the rate of every site whenever a member dies, because that looks the same at first. An edge that labels new packets as second copies can still get twice its rate, as it can by using both PoPs.
+the rate of every site whenever a member dies, because that looks the same at first.
+No local rule is right: a member sees the same whether its sibling uses all of a rate or none, so it exceeds the rate in one case or drops traffic within it in the other.
+A fix needs a relay for usage through the edge or another PoP, which was not built. An edge that labels new packets as second copies can still get twice its rate, as it can by using both PoPs.
 
 **Tests.** `TestMembersShareContractedRates`, `TestMembersShareAClassRate`, `TestMembersShareADeclaredLineRate`, `TestTwoCopiesSurviveAMemberAtAFullContractedRate`,
 and for the open case `TestMembersShareARateWithoutTheLAN`.

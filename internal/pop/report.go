@@ -87,7 +87,7 @@ func (n *Node) BuildReport() *controlv1.Report {
 	n.describeMember(now, report)
 	for peer := range config.allNeighbors {
 		peer.reportLoads(now, &n.capacity, report, &ports)
-		peer.reportDemands(report)
+		peer.reportDemands(config, report)
 		if report.IsUndesignated {
 			continue
 		}
@@ -130,13 +130,20 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 	return packets, bytes
 }
 
-func (n *neighbor) reportDemands(report *controlv1.Report) {
+func (n *neighbor) reportDemands(config *snapshot, report *controlv1.Report) {
 	for traffic := range n.allAggregates {
-		if demand := traffic.GetDemand(); demand.FlowCount > 0 {
-			report.Demands = append(report.Demands, &controlv1.Demand{
-				Egress: uint32(n.id), Class: uint32(traffic.class), OfferedBps: uint64(math.Ceil(demand.RateBps)), FlowCount: uint32(demand.FlowCount),
-				PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)), LargeFlowsBps: traffic.ListLargeFlows(),
-			})
+		demand := traffic.GetDemand()
+		if demand.FlowCount == 0 {
+			continue
 		}
+		row := &controlv1.Demand{
+			Egress: uint32(n.id), Class: uint32(traffic.class), OfferedBps: uint64(math.Ceil(demand.RateBps)), FlowCount: uint32(demand.FlowCount),
+			PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)), LargeFlowsBps: traffic.ListLargeFlows(),
+		}
+		// The excess of a standard class spills to another PoP, and is not lost.
+		if class := config.policy.Class(traffic.class); class != nil && class.Service == wire.ServiceExpedited {
+			row.TransferBps = uint64(traffic.GetTransferRate())
+		}
+		report.Demands = append(report.Demands, row)
 	}
 }

@@ -314,6 +314,7 @@ func (a *Aggregate) Update(now time.Duration) (hasSurged bool) {
 		a.largeFlowsBps = a.measureLargeFlows()
 		a.assignSiblingLoads()
 		a.moveExcess(true)
+		a.spreadTenants()
 		a.selectSurplusFlows(now)
 		a.divideRoutes(now)
 	}

@@ -15,21 +15,76 @@ func (s *solution) limitLatencyDemands() {
 			continue
 		}
 		for _, p := range s.listPlacements(class) {
-			share := &placement{pair: p.pair, demandBps: p.demandBps, flowBps: p.flowBps, flowCount: p.flowCount}
-			if class.HasTwoCopies {
-				share.demandBps, share.flowCount = 2*p.demandBps, 2*p.flowCount
-			}
-			originals, shares = append(originals, p), append(shares, share)
+			originals, shares = append(originals, p), append(shares, p.newShare(class))
 		}
 	}
-	scratch := s.clone()
-	(&bulkPlacer{newSearcher(scratch), shares, scratch.computeTransitWeights(shares), minGainFraction}).fillProgressively(shares)
+	s.clone().fillShares(shares)
+	s.yieldFloodsToBulk(shares)
 	for index, share := range shares {
 		if p := originals[index]; share.isUnsatisfied() {
 			fraction := max(share.placedBps, 1e3) / share.demandBps
 			p.demandBps, p.flowBps, p.excessBps = p.demandBps*fraction, p.flowBps*fraction, p.demandBps*(1-fraction)
 			s.cappedPlacements = append(s.cappedPlacements, p)
 		}
+	}
+}
+
+// newShare returns an unplaced copy of p that counts each copy of a packet.
+func (p *placement) newShare(class Class) *placement {
+	copyCount := 1
+	if class.HasTwoCopies {
+		copyCount = 2
+	}
+	return &placement{
+		pair: p.pair, flowBps: p.flowBps, flowCount: copyCount * p.flowCount,
+		demandBps: float64(copyCount) * p.demandBps, transferBps: float64(copyCount) * p.transferBps,
+	}
+}
+
+func (n *network) fillShares(shares []*placement) {
+	(&bulkPlacer{newSearcher(n), shares, n.computeTransitWeights(shares), minGainFraction}).fillProgressively(shares)
+}
+
+// yieldFloodsToBulk lowers the shares of transfers that flood a latency class to what they would get as bulk.
+func (s *solution) yieldFloodsToBulk(shares []*placement) {
+	// At floodRatio times its share, a transfer loses a quarter of its packets anyway, so it is no usable video call.
+	const floodRatio = 1.5
+	// Bulk needs room for whole flows, and for the reserves that only it leaves.
+	const bulkMargin = 1.25
+	var kept, competitors []*placement
+	floods := map[*placement]*placement{}
+	for _, share := range shares {
+		part := share.newShare(Class{})
+		part.demandBps = share.placedBps
+		if otherBps := share.demandBps - share.transferBps; share.demandBps > floodRatio*share.placedBps && otherBps < share.placedBps {
+			part.demandBps, floods[share] = otherBps, part
+			competitors = append(competitors, part)
+		}
+		kept = append(kept, part)
+	}
+	if len(floods) == 0 {
+		return
+	}
+	for _, class := range s.classes {
+		if class.IsBulk {
+			for _, p := range s.listPlacements(class) {
+				share := p.newShare(class)
+				share.demandBps *= bulkMargin
+				competitors = append(competitors, share)
+			}
+		}
+	}
+	if len(competitors) == len(floods) {
+		return
+	}
+	scratch := s.clone()
+	scratch.fillShares(kept)
+	for share, part := range floods {
+		part.demandBps = share.placedBps
+	}
+	scratch.fillShares(competitors)
+	for share, part := range floods {
+		share.placedBps = max(part.placedBps, share.demandBps-share.transferBps)
 	}
 }
 

@@ -38,6 +38,8 @@ type placement struct {
 	allocations   []allocation
 	// excessBps is what the limit to a fair share has removed from demandBps.
 	excessBps float64
+	// transferBps is the part of demandBps that yields to bulk if it floods its routes.
+	transferBps float64
 }
 
 // allocation is the part of a demand on one route.
@@ -66,6 +68,9 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 		flowCount = max(flowCount, minUnitCount)
 	}
 	result := placement{pair: p, demandBps: demand.RateBps, flowBps: demand.RateBps / float64(flowCount), flowCount: flowCount, largeFlowsBps: demand.LargeFlowsBps}
+	if demand.HasTransfer {
+		result.transferBps = max(demand.RateBps-demand.OtherBps, 0)
+	}
 	if previous == nil {
 		return result
 	}

@@ -33,6 +33,9 @@ type Demand struct {
 	FlowCount int
 	// LargeFlowsBps lists, in descending order, the flows of a latency class for which the mean is too coarse a unit.
 	LargeFlowsBps []float64
+	// HasTransfer means that all of a latency demand but OtherBps is one tenant's large packets.
+	HasTransfer bool
+	OtherBps    float64
 }
 
 // Burst is the rate by which the traffic of a latency class is expected to exceed its Demand without notice.

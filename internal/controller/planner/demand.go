@@ -71,6 +71,7 @@ func (e demandEstimator) update(report ReceivedReport, classes []solver.Class, t
 			estimate.FlowCount = flowCount
 		}
 		estimate.updateLargeFlows(demand.LargeFlowsBps)
+		estimate.updateOtherRate(offeredBps, float64(demand.TransferBps))
 		isUrgent = isUrgent || estimate.RateBps > previousBps*(1+stepFraction)+urgentBps
 	}
 	maps.DeleteFunc(e, func(_ demandKey, estimate *demandEstimate) bool {
@@ -86,6 +87,15 @@ func (e *demandEstimate) updateLatency(offeredBps float64) {
 	} else if math.Abs(e.recentBps-e.RateBps) > e.RateBps*driftFraction+noiseBps/2 {
 		e.RateBps = e.recentBps
 	}
+}
+
+// updateOtherRate follows a rise at once, because the rest of a demand may be calls, and a fall only in steps.
+func (e *demandEstimate) updateOtherRate(offeredBps, transferBps float64) {
+	otherBps := max(offeredBps-transferBps, 0)
+	if !e.HasTransfer || otherBps > e.OtherBps || otherBps < e.OtherBps*(1-3*stepFraction) {
+		e.OtherBps = otherBps * (1 + 2*stepFraction)
+	}
+	e.HasTransfer = transferBps > 0
 }
 
 // updateLargeFlows keeps the list unless a flow has changed by more than noise.

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,25 +12,73 @@ import (
 	"vasterline.dev/vasterline/internal/knownbug"
 )
 
+// The sites of the second tenant are at the PoPs of the sites iad and lhr.
+const markingSource, markingDestination = 2, 3
+
+var markedTransfer = trafficKind{voice.dscp, 2 * backup.interval, 1250} // 0.5 Mbit/s
+
+// runTwoTenants passes test the first tenant's bulk, which takes 4 of the 20 Mbit/s between two PoPs.
+func runTwoTenants(t *testing.T, classRatesMbps map[string]float64, test func(b *backbone, bulk []*flow)) {
+	runBackbone(t, backboneOptions{popCount: 2, siteCount: 4, pathMbps: 5, portMbps: 100}, func(b *backbone) {
+		source, destination := b.sites[markingSource].object, b.sites[markingDestination].object
+		source.Tenant, source.Pops, source.ClassRatesMbps = "second", b.sites[iad].object.GetPops(), classRatesMbps
+		destination.Tenant, destination.Pops = "second", b.sites[lhr].object.GetPops()
+		b.putObjects(v1.NewObject(&v1.Tenant{Name: "second", Id: 2}), v1.NewObject(source), v1.NewObject(destination))
+		test(b, b.startFlows(trafficKind{backup.dscp, 2 * backup.interval, 1250}, 8, iad, lhr))
+	})
+}
+
 func TestTenantThatMarksEverythingDisplacesNoBulk(t *testing.T) {
-	t.Parallel()
-	measureBulkMbps := func(classRatesMbps map[string]float64) (rateMbps float64) {
-		const otherSource, otherDestination = 2, 3
-		runBackbone(t, backboneOptions{popCount: 2, siteCount: 4, pathMbps: 5, portMbps: 100}, func(b *backbone) {
-			source, destination := b.sites[otherSource].object, b.sites[otherDestination].object
-			source.Tenant, source.Pops, source.ClassRatesMbps = "second", b.sites[iad].object.GetPops(), classRatesMbps
-			destination.Tenant, destination.Pops = "second", b.sites[lhr].object.GetPops()
-			b.putObjects(v1.NewObject(&v1.Tenant{Name: "second", Id: 2}), v1.NewObject(source), v1.NewObject(destination))
-			bulk := b.startFlows(trafficKind{backup.dscp, 2 * backup.interval, 1250}, 8, iad, lhr) // 4 of 20 Mbit/s
-			b.startFlows(trafficKind{voice.dscp, 2 * backup.interval, 1250}, 60, otherSource, otherDestination)
-			time.Sleep(3 * time.Second)
-			rateMbps = measureDeliveredMbps(bulk)
-		})
-		return rateMbps
+	for _, classRatesMbps := range []map[string]float64{nil, {"voice": 1, "trading": 1}} {
+		for _, dscp := range []uint8{voice.dscp, trading.dscp} {
+			t.Run(fmt.Sprint("dscp=", dscp, ",rates=", len(classRatesMbps)), func(t *testing.T) {
+				t.Parallel()
+				runTwoTenants(t, classRatesMbps, func(b *backbone, bulk []*flow) {
+					b.startFlows(trafficKind{dscp, markedTransfer.interval, markedTransfer.packetSize}, 60, markingSource, markingDestination)
+					time.Sleep(3 * time.Second)
+					assert.Greater(b.t, measureDeliveredMbps(bulk), 3.5)
+				})
+			})
+		}
 	}
-	assert.Greater(t, measureBulkMbps(map[string]float64{"voice": 1}), 3.5, "with a class rate")
-	rateMbps := measureBulkMbps(nil)
-	knownbug.ExpectFailure(t, "journal/bug-marking-displaces-bulk.md", knownbug.Deterministic, func(t require.TestingT) {
-		assert.Greater(t, rateMbps, 3.5)
+}
+
+// 25 calls exceed half of the route that they start on. Bulk exceeds the capacity, so the flood keeps only half of it.
+func TestFloodThatYieldsToBulkTakesNothingFromOtherCalls(t *testing.T) {
+	for _, callCount := range []int{10, 25, 40} {
+		t.Run(fmt.Sprint(callCount, " calls"), func(t *testing.T) {
+			t.Parallel()
+			runTwoTenants(t, nil, func(b *backbone, _ []*flow) {
+				b.startFlows(backup, 20, iad, lhr)
+				calls := b.startFlows(voice, callCount, iad, lhr)
+				time.Sleep(stableTime)
+				b.startFlows(markedTransfer, 60, markingSource, markingDestination)
+				time.Sleep(time.Second + maxFlightTime)
+				b.assertNoLoss(observeFlows(calls, stableTime, func() {}))
+			})
+		})
+	}
+}
+
+func TestOverloadOfRealCallsDoesNotYieldToBulk(t *testing.T) {
+	t.Parallel()
+	runTwoTenants(t, nil, func(b *backbone, _ []*flow) {
+		calls := b.startFlows(trafficKind{voice.dscp, voice.interval / 2, 400}, 80, markingSource, markingDestination)
+		time.Sleep(3 * time.Second)
+		assert.Greater(b.t, measureDeliveredMbps(calls), 12.0)
+	})
+}
+
+// Nothing tells these transfers from video calls that fit, which must lose nothing.
+func TestMarkedTransfersThatFitDisplaceNoBulk(t *testing.T) {
+	t.Parallel()
+	runTwoTenants(t, nil, func(b *backbone, bulk []*flow) {
+		transfers := b.startFlows(markedTransfer, 28, markingSource, markingDestination)
+		time.Sleep(3 * time.Second)
+		b.assertNoLoss(observeFlows(transfers, time.Second, func() {}))
+		rateMbps := measureDeliveredMbps(bulk)
+		knownbug.ExpectFailure(b.t, "journal/bug-marking-displaces-bulk.md", knownbug.Deterministic, func(t require.TestingT) {
+			assert.Greater(t, rateMbps, 3.5)
+		})
 	})
 }
