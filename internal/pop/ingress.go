@@ -5,8 +5,8 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/ippacket"
-	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/policy"
 	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"

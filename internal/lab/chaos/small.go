@@ -32,13 +32,14 @@ func DrawSmallScenario(seed int64) (*scenario.Scenario, error) {
 	const sitesPerPoP = 5
 	g := newGenerator(rand.New(rand.NewPCG(uint64(seed), 1)), 2, 4, 1)
 	popCount := len(g.choices["pop"])
-	text := fmt.Sprintf(smallHeaderTemplate, seed, popCount, g.choices["redundant"][0], sitesPerPoP*popCount, len(g.choices["uplink"]))
+	var text strings.Builder
+	fmt.Fprintf(&text, smallHeaderTemplate, seed, popCount, g.choices["redundant"][0], sitesPerPoP*popCount, len(g.choices["uplink"]))
 	for round := range smallRoundCount {
 		start := firstRoundTime + time.Duration(round)*roundDuration + g.drawDuration(startWindow)
-		text += fmt.Sprintf("- {class: <voice|trading|default|bulk>, flows: <2|20>, packets_per_second: 100, packet_bytes: <200|1400>, start: %v, stop: %v}\n",
+		fmt.Fprintf(&text, "- {class: <voice|trading|default|bulk>, flows: <2|20>, packets_per_second: 100, packet_bytes: <200|1400>, start: %v, stop: %v}\n",
 			start, start+shortDuration/4+g.drawDuration(shortDuration))
 	}
-	result, err := scenario.Parse("chaos", []byte(g.expandTemplate("duration: 1h"+text+"events:\n"+g.drawPermanentEvents())))
+	result, err := scenario.Parse("chaos", []byte(g.expandTemplate("duration: 1h"+text.String()+"events:\n"+g.drawPermanentEvents())))
 	if err != nil {
 		return nil, err
 	}
