@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| A run was `valid` and failed when only the host had starved the nodes. | `valid` watched the emulator and the generator, which have priority. | A failed run is invalid with over 5% steal time, or if other programs took over 10% of cores that were under 25% idle. It still fails. |
+| A run was `valid` and failed when only the host had starved the nodes. | `valid` watched the emulator and the generator, which have priority. | The report of a failed run has a hint with over 5% steal time, or if other programs took over 10% of cores that were under 25% idle. It still fails, and stays `valid`. |
 | A correct history was "not linearizable". | The search timed out, because each subset of concurrent reads is a state. | Revisions fix the order of writes, and a read can always be taken as early as it is legal. So one pass finds an order, and the search only explains a failure. |
 | Packets of an old epoch were `mixed_epoch`. | A controller keeps two files of its log. | The lab keeps a link to each. |
 | Overload across a cut of the backbone counted as avoidable. | The exemption for overload was computed only for ports and uplinks. | It also covers the cuts that a maximum adjacency search finds. Every route of the flow crosses them, and their capacity is an upper bound. |
@@ -18,4 +18,4 @@
 - One lost packet of under 100 exceeds the 1% limit. That is the rule as documented.
 - Losses are dated by expected arrival, so after a collapse `bench/starvation` can print over 100% for a window.
 
-**Tests.** `TestFailureOnAStarvedHostIsNotValid`, `TestManyConcurrentReadsNeedNoSearch`, `TestEpochsOutlastTheRotationOfTheirLog` and `TestOverloadAcrossACutIsUnavoidable`.
+**Tests.** `TestFailureOnAStarvedHostIsValidAndHasAHint`, `TestManyConcurrentReadsNeedNoSearch`, `TestEpochsOutlastTheRotationOfTheirLog` and `TestOverloadAcrossACutIsUnavoidable`.

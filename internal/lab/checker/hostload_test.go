@@ -11,9 +11,9 @@ import (
 	"vasterline.dev/vasterline/internal/lab/scenario"
 )
 
-func TestFailureOnAStarvedHostIsNotValid(t *testing.T) {
+func TestFailureOnAStarvedHostIsValidAndHasAHint(t *testing.T) {
 	const second = time.Second
-	for times, isValid := range map[evidence.HostTimes]bool{
+	for times, hasSpareTime := range map[evidence.HostTimes]bool{
 		{Programs: 60 * second, Idle: 39 * second, Steal: second}:         true,
 		{Programs: 60 * second, Idle: 26 * second, Steal: 14 * second}:    false,
 		{Programs: 100 * second}:                                          false,
@@ -25,7 +25,9 @@ func TestFailureOnAStarvedHostIsNotValid(t *testing.T) {
 			f.Run.Host, f.Run.Processes = times, []evidence.ProcessUsage{{Role: evidence.RolePoP, CPUTime: 60 * second}}
 			f.addEvent(newInterval(10, 11))
 			f.addDisturbedFlow(scenario.ClassVoice, newInterval(10, float64(11+4*len(failures))), outcome{})
-			assert.Equal(t, isValid || failures == nil, f.checkRun(t, failures...).Valid, "%+v", times)
+			result := f.checkRun(t, failures...)
+			assert.True(t, result.Valid, "%+v", times)
+			assert.Equal(t, !hasSpareTime && failures != nil, result.Lab.MayHaveStarvedNodes, "%+v", times)
 		}
 	}
 }

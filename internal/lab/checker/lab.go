@@ -47,7 +47,6 @@ func (c *checker) checkHost() {
 	lab.StealPercent, lab.OtherProgramsPercent = computePercent(host.Steal.Seconds(), total), computePercent(max(others, 0).Seconds(), total)
 	isStarved := lab.StealPercent > maxStealPercent || lab.OtherProgramsPercent > maxOtherProgramsPercent && computePercent(host.Idle.Seconds(), total) < minIdlePercent
 	lab.MayHaveStarvedNodes = isStarved && c.report.ExitCode() == report.ExitBroken
-	c.report.Valid = c.report.Valid && !lab.MayHaveStarvedNodes
 }
 
 func (c *checker) reportProcesses() {
