@@ -9,3 +9,9 @@
   single edge, of which an ingress knows nothing.
 - **Cost:** for 2 s after a restart and 3 s after a takeover, an edge drops the packets with three or more copies.
 - **Tests:** `TestPacketWithMoreThanTwoCopiesReachesOneEdge`, `TestPacketWithMoreThanTwoCopiesReachesOneRunOfAnEdge`.
+
+## Open
+
+An independent model tester of clients showed that this cost delays a takeover. With members and a backbone of 70 ms, two-copy classes resume 660 to 980 ms after the active edge
+is killed, and in under 450 ms with version 0.2.0. The ingress hedges until a probe confirms the site, which makes a third copy. Accepting those would restore the duplicates,
+and no other fix has been tried (`TestTwoCopiesResumeInTimeAfterATakeoverWithMembers`, marked as expected to fail).

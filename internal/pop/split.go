@@ -37,17 +37,32 @@ func (w *worker) hasLastingSplit(site *policy.Site) bool {
 
 // selectStandbyTreatment involves the source site's other PoP if that may reach a destination which this
 // one does not. That needs a split in the backbone between the two, or this PoP would have a route
-// through the other, and a PoP of the destination beyond that split. A PoP that is not ready does so too,
+// through the other, and a PoP beyond that split of the destination or, once that has failed, of its backup site.
+// A PoP that is not ready does so too,
 // because the other one may not be ready either.
 func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, packet *classifiedPacket) wire.Treatment {
 	isUnreachable := func(id wire.PoPID) bool { return w.isPoPUnreachable(id, packet.class) }
 	switch {
 	case egress.isWorking() || !source.hasEdge():
 		return 0
-	case !w.isSiteSplit(w.config.policy.Site(source.id), packet.class) || !slices.ContainsFunc(packet.destination.PoPs, isUnreachable):
+	case !w.isSiteSplit(w.config.policy.Site(source.id), packet.class):
+		return 0
+	case !slices.ContainsFunc(packet.destination.PoPs, isUnreachable) && !(egress.hasFailed() && w.isBackupSiteUnreachable(packet)):
 		return 0
 	case egress.rank > health.Unconfirmed:
 		return wire.TreatmentHedged
 	}
 	return wire.TreatmentDiverted
+}
+
+// isBackupSiteUnreachable reports whether w.flow has a backup site that fails here, with a PoP that this one does not reach.
+func (w *worker) isBackupSiteUnreachable(packet *classifiedPacket) bool {
+	backup := w.config.policy.FindBackup(packet.source, &w.flow)
+	if backup == nil || !slices.ContainsFunc(backup.PoPs, func(id wire.PoPID) bool { return w.isPoPUnreachable(id, packet.class) }) {
+		return false
+	}
+	readdressed := *packet
+	readdressed.destination = newDestinationSite(backup)
+	egress, _ := w.selectEgress(&readdressed)
+	return egress.hasFailed()
 }

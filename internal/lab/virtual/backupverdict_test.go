@@ -107,3 +107,26 @@ func TestBackupSiteGetsNothingWhileASiblingReachesTheOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupSiteBeyondASplitTakesOver(t *testing.T) {
+	for _, kind := range []trafficKind{voice, trading, large} {
+		t.Run(fmt.Sprint("DSCP ", kind.dscp), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 198, popCount: 4}, func(b *backbone) {
+				b.assignSitePoPs([][]int{{iad}, {lhr, sjc}, {sin}})
+				b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+				b.putObjects(v1.NewObject(b.sites[sin].object))
+				check := func(site int) {
+					recipients := b.recordRecipients(kind, 2*recoveryLimit, false)
+					b.assertSingleRecipients(recipients, site, len(recipients)/2)
+				}
+				b.network.applyFault("{action: set_paths, from: [iad, lhr], to: [sjc, sin], down: true}")
+				check(iad)
+				b.sites[iad].stop()
+				check(sin)
+				b.startEdge(iad)
+				check(iad)
+			})
+		})
+	}
+}

@@ -65,3 +65,42 @@ func TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "journal/bug-drain-to-unreachable-secondary.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
 }
+
+func TestTwoCopiesResumeInTimeAfterATakeoverWithMembers(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 171, popCount: 3, uplinkCount: 2, memberCounts: map[string]int{"default": 2}}, func(b *backbone) {
+		p := b.startTwoEdges(true)
+		flows := b.startFlowsAtIAD(trading)
+		time.Sleep(stableTime)
+		outcomes := observeFlows(flows, 4*time.Second, func() {
+			p.hosts[0].stop()
+			time.Sleep(electionDelay)
+			p.electHost(1)
+		})
+		b.assertMaxGap(outcomes, recoveryLimit)
+		knownbug.ExpectFailure(b.t, "journal/bug-third-copy-at-two-edges.md", knownbug.Nondeterministic, func(t require.TestingT) {
+			for _, result := range outcomes {
+				assert.LessOrEqual(t, time.Duration(len(result.lostAt))*trading.interval, 500*time.Millisecond, "outage of %v", result.flow)
+			}
+		})
+	})
+}
+
+func TestOwnerThatReturnsBeyondASplitCausesNoOutage(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 198, popCount: 4}, func(b *backbone) {
+		b.assignSitePoPs([][]int{{iad}, {lhr, sjc}, {sin}})
+		b.sites[sin].object.BackupPrefixes = b.sites[iad].object.Prefixes
+		b.putObjects(v1.NewObject(b.sites[sin].object))
+		b.network.applyFault("{action: set_paths, from: [iad, sjc], to: [lhr, sin], down: true}")
+		b.sites[iad].stop()
+		b.measureDeliveries(large, lhr, 2*recoveryLimit)
+		b.startEdge(iad)
+		arrivals := b.measureDeliveries(large, lhr, 2*recoveryLimit)
+		require.NotEmpty(b.t, arrivals[iad])
+		outage := 2*recoveryLimit - time.Duration(len(arrivals[iad])+len(arrivals[sin]))*large.interval
+		knownbug.ExpectFailure(b.t, "journal/bug-split-hides-backup-site.md", knownbug.Nondeterministic, func(t require.TestingT) {
+			assert.LessOrEqual(t, outage, 500*time.Millisecond)
+		})
+	})
+}
