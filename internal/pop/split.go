@@ -38,8 +38,7 @@ func (w *worker) hasLastingSplit(site *policy.Site) bool {
 // selectStandbyTreatment involves the source site's other PoP if that may reach a destination which this
 // one does not. That needs a split in the backbone between the two, or this PoP would have a route
 // through the other, and a PoP beyond that split of the destination or, once that has failed, of its backup site.
-// A PoP that is not ready does so too,
-// because the other one may not be ready either.
+// A PoP that is not ready does so too, because the other one may not be ready either.
 func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoice, packet *classifiedPacket) wire.Treatment {
 	isUnreachable := func(id wire.PoPID) bool { return w.isPoPUnreachable(id, packet.class) }
 	switch {
@@ -47,7 +46,7 @@ func (w *worker) selectStandbyTreatment(source *attachedSite, egress egressChoic
 		return 0
 	case !w.isSiteSplit(w.config.policy.Site(source.id), packet.class):
 		return 0
-	case !slices.ContainsFunc(packet.destination.PoPs, isUnreachable) && !(egress.hasFailed() && w.isBackupSiteUnreachable(packet)):
+	case !slices.ContainsFunc(packet.destination.PoPs, isUnreachable) && (!egress.hasFailed() || !w.isBackupSiteUnreachable(packet)):
 		return 0
 	case egress.rank > health.Unconfirmed:
 		return wire.TreatmentHedged
