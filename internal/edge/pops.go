@@ -35,6 +35,8 @@ type popLink struct {
 	isReady     atomic.Bool
 	// drainedAt is when the edge learned of the drain, or 0. It ranks drains without an order.
 	drainedAt time.Duration
+	// dependsOnEarlierDrain means that the link uses only ports that were drained before another PoP of the site.
+	dependsOnEarlierDrain bool
 	// isSplit is the last wire.AccessStatus.IsSplit.
 	isSplit atomic.Bool
 	// supportsPins is the last wire.AccessStatus.SupportsPins.
@@ -75,6 +77,7 @@ func (p *popLink) computeScore() int {
 		p.isReady.Load(),
 		quality > health.Lossy,
 		p.retireAt == link.Never,
+		!p.dependsOnEarlierDrain,
 		!p.isDrained,
 		p.isDrained || !p.getPeer().Selection().IsPeerRecovering(),
 	} {
@@ -118,6 +121,11 @@ func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
 }
 
 func (r *receiver) selectPoP() {
+	for _, current := range r.pops {
+		current.dependsOnEarlierDrain = slices.ContainsFunc(r.pops, func(other *popLink) bool {
+			return other.id != current.id && current.config.DependsOnEarlierDrain(current.getPeer().Selection(), other.endpoint.GetDrainOrder())
+		})
+	}
 	best := r.confirmSwitch(r.findBestPoP(nil))
 	r.node.standby.Store(r.findBestPoP(best))
 	r.node.secondMember.Store(r.findSecondMember(best))

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -24,4 +25,14 @@ func (w *Worker) RecordArrival(peer *Peer, mayHaveOtherCopy bool) {
 func (w *Worker) TakeUsedProviders() (used link.ProviderSet) {
 	used, w.usedProviders = w.usedProviders, 0
 	return used
+}
+
+// DependsOnEarlierDrain reports whether the link that has selection works, and all its best providers were drained before the drain that has drainOrder.
+func (c *PeerConfig) DependsOnEarlierDrain(selection link.Selection, drainOrder uint32) bool {
+	for provider := range selection.GetBestProviders().All() {
+		if !c.Drained.Contains(provider) || c.DrainOrders[provider] >= drainOrder {
+			return false
+		}
+	}
+	return selection.State() > health.Suspect
 }

@@ -76,6 +76,9 @@ func (w *worker) gradeOwnAccess(site *attachedSite) failover.Grade {
 	if grade.Fault == health.ReportedDown && w.awaitsOtherEdge(site) {
 		return doubtfulAccess
 	}
+	if grade.Fault >= health.HeldDown && w.node.dependsOnEarlierDrain(site) {
+		grade.Fault = health.Drained
+	}
 	return grade
 }
 

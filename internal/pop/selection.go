@@ -97,7 +97,7 @@ func (w *worker) evaluateSuccessor(packet *classifiedPacket, id wire.PoPID, drai
 		if choice.site = w.gradeAccess(packet.destination.ID, w.node.sites.find(packet.destination.ID)); drainedAt != 0 {
 			choice.site = w.requireConfirmation(packet.destination.Site, choice.site)
 		}
-		choice.rank = choice.site.Rank(packet.class.Service)
+		choice.rank = rankAccessLink(choice.site, packet.class.Service)
 		return choice, true
 	}
 	choice, recipient := w.selectRecipient(packet, w.config.findNeighbor(id))
@@ -114,7 +114,7 @@ func (w *worker) evaluateSuccessor(packet *classifiedPacket, id wire.PoPID, drai
 		site.Fault = health.Unresponsive // The worst grade that gives the backup site no packet.
 	}
 	// The edges of a PoP that has just restarted avoid it, so calls to them move too, instead of being hedged.
-	if recipient.peer.Selection().IsPeerRecovering() && w.Now()-choice.connectedAt < link.RestartHoldDown {
+	if recipient.peer.Selection().IsPeerRecovering() && w.Now()-choice.connectedAt < link.RestartHoldDown && site.Fault != health.Drained {
 		site.Fault = min(site.Fault, health.HeldDown)
 	}
 	w.rankEgress(&choice, recipient, site, packet.class)
@@ -152,7 +152,7 @@ func (w *worker) rankEgress(choice *egressChoice, recipient *memberLink, site fa
 	if recipient.catchUp.isActive(w.Now()) || choice.routes.Rank <= health.Unconfirmed && slices.Contains(choice.routes.Table.UnreachablePoPs, recipient.pop.id) {
 		site.Fault = health.ReportedDown
 	}
-	choice.site, choice.rank = site, min(choice.routes.Rank, site.Rank(class.Service))
+	choice.site, choice.rank = site, min(choice.routes.Rank, rankAccessLink(site, class.Service))
 }
 
 // selectRoutes returns the zero value if egress is nil or the PoP has no routes.

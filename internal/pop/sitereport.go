@@ -70,6 +70,9 @@ func (n *Node) reportSites(now time.Duration, report *controlv1.Report) {
 	}
 	report.ConnectedSites = n.listConnectedSites()
 	for site := range n.sites.all {
+		if n.dependsOnEarlierDrain(site) {
+			report.SitesOnEarlierDrains = append(report.SitesOnEarlierDrains, uint32(site.id))
+		}
 		lastPacketAt := time.Duration(site.lastPacketAt.Load())
 		row := &controlv1.SiteReport{Site: uint32(site.id), IsSending: lastPacketAt != 0 && now-lastPacketAt < minIdleTime}
 		for edge := range site.edges.all {

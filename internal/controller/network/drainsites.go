@@ -26,6 +26,7 @@ type popAttachments struct {
 }
 
 // findAttachments takes a member that was drained after drainStart as undrained, because sites prefer it.
+// A session that depends on a port that was drained earlier does not replace a drained PoP.
 func findAttachments(snapshot *planner.Snapshot, index int, drainStart planner.DrainStart) popAttachments {
 	pop, state := snapshot.PoPs[index], snapshot.GetPoPState(index)
 	found := popAttachments{bySite: map[uint32]attachment{}}
@@ -43,8 +44,14 @@ func findAttachments(snapshot *planner.Snapshot, index int, drainStart planner.D
 		if report.Report == nil {
 			found.minimum = max(found.minimum, current)
 		}
+		isOnEarlierDrain := map[uint32]bool{}
+		for _, site := range report.GetSitesOnEarlierDrains() {
+			isOnEarlierDrain[site] = true
+		}
 		for _, site := range report.GetConnectedSites() {
-			found.bySite[site] = max(found.bySite[site], current)
+			if current != attachedToUndrainedMember || !isOnEarlierDrain[site] {
+				found.bySite[site] = max(found.bySite[site], current)
+			}
 		}
 	}
 	return found

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -89,4 +90,36 @@ func TestPoPWhoseMembersAreAllDrainedYieldsToALaterDrain(t *testing.T) {
 			b.members[sjc][1].stop()
 		}))
 	})
+}
+
+func TestPoPDrainKeepsASiteOffAPortThatWasDrainedEarlier(t *testing.T) {
+	for _, pair := range [][2]int{{iad, sin}, {sin, iad}} {
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 1, popCount: 4}, func(b *backbone) {
+				require.Equal(b.t, sjc, b.network.topology.Sites[iad].SecondaryPoP)
+				reconnect := b.network.applyFault("{action: set_access, pop: sjc, providers: [b, c, d], down: true}", iad)
+				b.sites[iad].stop() // The new session has only ever worked on provider a.
+				b.startEdge(iad)
+				time.Sleep(stableTime)
+				flows := []*flow{b.startFlow(singleCopy, pair[0], pair[1])}
+				b.drainFirstPort(sjc)
+				require.True(b.t, b.waitUntilSafeToStop(sjc))
+
+				b.pops[iad].object.DrainOrder = 1
+				b.setDrained(iad, true)
+				assert.False(b.t, b.waitUntilSafeToStop(iad))
+				assert.Contains(b.t, b.getPoPStatus(iad).GetDrain().GetDependentSites(), "site0")
+				assert.True(b.t, b.getPoPStatus(sjc).GetPorts()[0].GetDrain().GetSafeToStop())
+				b.assertNoLoss(observeFlows(flows, time.Second, func() {
+					defer b.network.applyFault("{action: set_access, pop: sjc, providers: a, down: true}", iad)()
+					time.Sleep(time.Second)
+				}))
+
+				reconnect()
+				time.Sleep(stableTime)
+				assert.True(b.t, b.waitUntilSafeToStop(iad))
+			})
+		})
+	}
 }

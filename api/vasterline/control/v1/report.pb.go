@@ -94,6 +94,8 @@ type Report struct {
 	CustomerPacketsPerSecond uint64 `protobuf:"varint,10,opt,name=customer_packets_per_second,json=customerPacketsPerSecond,proto3" json:"customer_packets_per_second,omitempty"`
 	// IDs of the sites that have a working session with this PoP.
 	ConnectedSites []uint32 `protobuf:"varint,11,rep,packed,name=connected_sites,json=connectedSites,proto3" json:"connected_sites,omitempty"`
+	// The connected sites whose link uses only ports that were drained before another PoP of that site.
+	SitesOnEarlierDrains []uint32 `protobuf:"varint,28,rep,packed,name=sites_on_earlier_drains,json=sitesOnEarlierDrains,proto3" json:"sites_on_earlier_drains,omitempty"`
 	// Working paths that their sender cannot report: it is not in `paths`, and so may get no
 	// acknowledgement, or it has no controller. Each has its latest delay and the last known round trip.
 	InboundPaths *PathColumns `protobuf:"bytes,15,opt,name=inbound_paths,json=inboundPaths,proto3" json:"inbound_paths,omitempty"`
@@ -225,6 +227,13 @@ func (x *Report) GetCustomerPacketsPerSecond() uint64 {
 func (x *Report) GetConnectedSites() []uint32 {
 	if x != nil {
 		return x.ConnectedSites
+	}
+	return nil
+}
+
+func (x *Report) GetSitesOnEarlierDrains() []uint32 {
+	if x != nil {
+		return x.SitesOnEarlierDrains
 	}
 	return nil
 }
@@ -1200,7 +1209,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\x86\t\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xbd\t\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -1216,7 +1225,8 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\ademands\x18\t \x03(\v2\x1d.vasterline.control.v1.DemandR\ademands\x12=\n" +
 	"\x1bcustomer_packets_per_second\x18\n" +
 	" \x01(\x04R\x18customerPacketsPerSecond\x12'\n" +
-	"\x0fconnected_sites\x18\v \x03(\rR\x0econnectedSites\x12G\n" +
+	"\x0fconnected_sites\x18\v \x03(\rR\x0econnectedSites\x125\n" +
+	"\x17sites_on_earlier_drains\x18\x1c \x03(\rR\x14sitesOnEarlierDrains\x12G\n" +
 	"\rinbound_paths\x18\x0f \x01(\v2\".vasterline.control.v1.PathColumnsR\finboundPaths\x12\x16\n" +
 	"\x06member\x18\x14 \x01(\rR\x06member\x12'\n" +
 	"\x0fis_undesignated\x18\x15 \x01(\bR\x0eisUndesignated\x12#\n" +

@@ -1,0 +1,18 @@
+# A PoP's drain moved a site onto a port that was safe to stop
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A site reached its secondary PoP on only one port. That port was drained, and then the primary PoP. Both drains
+said "safe to stop", and stopping both lost every packet of the site.
+
+**Cause.** Drain orders were compared between PoPs, between members and between ports, but not between a PoP and a port.
+
+**Fix.** A link whose best providers were all drained before another PoP of the site ranks below that PoP. The edge
+decides that itself. The PoP with the port grades the link `Drained` for the ingress PoPs, and lists the site in
+`Report.sites_on_earlier_drains`, so the later drain waits and names it.
+
+**Cost.** One field in the report. Drains have no order while a PoP runs 0.2.0, so the rule starts after the upgrade.
+A PoP does not probe an idle edge: if the other ports failed during the session and the site only sends, the later drain
+waits without naming the site.
+
+**Test.** `TestPoPDrainKeepsASiteOffAPortThatWasDrainedEarlier`.
