@@ -153,7 +153,7 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	defer queue.mutex.Unlock()
 	var flow ippacket.Flow
 	ippacket.Parse(record.Data, &flow)
-	value := queue.PushEntry(w.now, record.Size(), uint8(flow.Label(0)))
+	value := queue.PushEntry(w.now, record.Size(), flow.Label(0))
 	if value == nil {
 		queue.droppedAt = w.now
 		w.node.Drops.Add(drop.RateLimit, 1)

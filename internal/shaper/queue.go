@@ -25,8 +25,8 @@ const (
 	// maxPacketAge discards what a pause has held, because it may have been forbidden since.
 	maxPacketAge = time.Second
 
-	// An entry is its time (8 bytes), its size (2), its flow (1) and its value.
-	entryHeaderSize = 11
+	// An entry is its time (8 bytes), its size (2), its flow label (4) and its value.
+	entryHeaderSize = 14
 )
 
 // Queue is a paced FIFO that drops at its tail, but only from flows that hold at least an equal share of it. It is not safe for concurrent use. The zero value has no rate limit.
@@ -40,9 +40,9 @@ type Queue struct {
 	// Entries are appended to back, and read from front at frontOffset. The two swap when front is exhausted.
 	front, back []byte
 	frontOffset int
-	// flowSizes holds the queued bytes by flow hash, and flowCount is the number of those that are not 0.
-	flowSizes [math.MaxUint8 + 1]int32
-	flowCount int
+	// flowSizes holds the queued bytes of each flow label that has any. In a smaller hash table, a
+	// sparse flow would be dropped for as long as it shares a slot with a heavy one.
+	flowSizes map[uint32]int32
 }
 
 // SetRate sets the rate of the line, in bits per second.
@@ -87,23 +87,33 @@ func (q *Queue) IsEmpty() bool { return q.getSize() == 0 }
 func (q *Queue) getSize() int { return len(q.front) - q.frontOffset + len(q.back) }
 
 // PushEntry returns the space for a value, which the caller fills before the next call. It returns nil if the queue is
-// full for flowHash. Plain tail drop would find it full for every packet of a periodic flow with the wrong phase.
-func (q *Queue) PushEntry(now time.Duration, valueSize int, flowHash uint8) []byte {
-	sizeLimit := cmp.Or(q.maxSize, minQueueSize)
-	if int(q.flowSizes[flowHash])*q.flowCount < sizeLimit {
-		sizeLimit += sizeLimit / 2
-	}
-	if q.getSize() >= sizeLimit {
+// full for flowLabel. Plain tail drop would find it full for every packet of a periodic flow with the wrong phase.
+func (q *Queue) PushEntry(now time.Duration, valueSize int, flowLabel uint32) []byte {
+	flowSize, entrySize := int(q.flowSizes[flowLabel]), entryHeaderSize+valueSize
+	if q.getSize() >= q.getSizeLimit(flowSize, entrySize) {
 		return nil
 	}
-	if q.flowSizes[flowHash] == 0 {
-		q.flowCount++
+	if q.flowSizes == nil {
+		q.flowSizes = map[uint32]int32{}
 	}
-	q.flowSizes[flowHash] += int32(entryHeaderSize + valueSize)
-	q.back = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize)), flowHash)
+	q.flowSizes[flowLabel] = int32(flowSize + entrySize)
+	q.back = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize))
+	q.back = binary.BigEndian.AppendUint32(q.back, flowLabel)
 	start := len(q.back)
 	q.back = slices.Grow(q.back, valueSize)[:start+valueSize]
 	return q.back[start:]
+}
+
+// getSizeLimit returns the size at which the queue refuses an entry of a flow that has flowSize bytes queued.
+func (q *Queue) getSizeLimit(flowSize, entrySize int) int {
+	switch sizeLimit := cmp.Or(q.maxSize, minQueueSize); {
+	case (flowSize+entrySize)*len(q.flowSizes) <= sizeLimit:
+		return sizeLimit + sizeLimit/2
+	case flowSize == 0: // With more flows than entries, these would fill the whole margin.
+		return sizeLimit + sizeLimit/4
+	default:
+		return sizeLimit
+	}
 }
 
 // PopEntry returns the next value if it is due, or nil. It is valid until the next PopEntry. The caller
@@ -118,9 +128,11 @@ func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
 	entry := q.front[q.frontOffset:]
 	value = entry[entryHeaderSize:][:binary.BigEndian.Uint16(entry[8:])]
 	q.frontOffset += entryHeaderSize + len(value)
-	flowSize := &q.flowSizes[entry[10]]
-	if *flowSize -= int32(entryHeaderSize + len(value)); *flowSize == 0 {
-		q.flowCount--
+	flowLabel := binary.BigEndian.Uint32(entry[10:])
+	if flowSize := q.flowSizes[flowLabel] - int32(entryHeaderSize+len(value)); flowSize > 0 {
+		q.flowSizes[flowLabel] = flowSize
+	} else {
+		delete(q.flowSizes, flowLabel)
 	}
 	return value, now-time.Duration(binary.BigEndian.Uint64(entry)) > maxPacketAge
 }

@@ -1,0 +1,60 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+)
+
+// manyFlowsCase has 20 sparse flows beside more bulk flows than the queue of a line of 2 Mbit/s holds packets.
+type manyFlowsCase struct {
+	source, destination, packetSize int
+	hasCall                         bool
+}
+
+func (c manyFlowsCase) observeSparseFlows(t *testing.T) (outcomes []outcome) {
+	t.Helper()
+	runBackbone(t, backboneOptions{seed: 1, popCount: 3}, func(b *backbone) {
+		if c.hasCall {
+			b.startFlow(voice, c.source, c.destination)
+		}
+		b.startFlows(trafficKind{backup.dscp, 250 * time.Millisecond, 1200}, 200, c.source, c.destination)
+		flows := b.startFlows(trafficKind{0, sparse.interval, c.packetSize}, 20, c.source, c.destination)
+		time.Sleep(2 * time.Second)
+		b.network.applyFault("{action: set_uplink, pop: iad, capacity_mbps: 2}", iad)
+		time.Sleep(stableTime)
+		outcomes = observeFlows(flows, 10*time.Second, func() {})
+	})
+	t.Logf("%+v: lost %d packets, longest gap %v", c, countLostPackets(outcomes), outcomes[len(outcomes)-1].gap)
+	return outcomes
+}
+
+func assertSparseFlowsSurvive(t require.TestingT, outcomes []outcome) {
+	assert.LessOrEqual(t, outcomes[len(outcomes)-1].gap, recoveryLimit)
+	assert.Less(t, countLostPackets(outcomes), 60) // of 420
+}
+
+func TestSparseFlowsSurviveManyBulkFlowsOnALine(t *testing.T) {
+	for name, testCase := range map[string]manyFlowsCase{"upload with a call": {iad, lhr, 200, true}, "download": {lhr, iad, 200, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			assertSparseFlowsSurvive(t, testCase.observeSparseFlows(t))
+		})
+	}
+}
+
+func TestLargePacketsAndDownloadsSurviveManyBulkFlows(t *testing.T) {
+	for name, testCase := range map[string]manyFlowsCase{"large packets": {iad, lhr, 1200, true}, "download with a call": {lhr, iad, 200, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			outcomes := testCase.observeSparseFlows(t)
+			knownbug.ExpectFailure(t, "journal/bug-many-flows-on-a-line.md", knownbug.Nondeterministic, func(t require.TestingT) {
+				assertSparseFlowsSurvive(t, outcomes)
+			})
+		})
+	}
+}
