@@ -3,6 +3,7 @@ package pop
 import (
 	"cmp"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"vasterline.dev/vasterline/internal/policy"
@@ -14,6 +15,8 @@ const (
 	siteBurst = 100 * time.Millisecond
 	// secondCopyMargin covers the difference between the backlogs that two members have for one rate.
 	secondCopyMargin = siteBurst / 4
+	// excessLifetime is how long a rate counts as exceeded after it has refused a second copy.
+	excessLifetime = 5 * time.Second
 )
 
 // siteRates holds each rate that one site has. It is immutable.
@@ -22,8 +25,11 @@ type siteRates struct {
 	upload, download *siteRate
 }
 
-// siteRate is one contracted rate. secondCopies is used only in a PoP of several members.
-type siteRate struct{ packets, secondCopies sharedBucket }
+// siteRate is one contracted rate. secondCopies and exceededUntil are used only in a PoP of several members.
+type siteRate struct {
+	packets, secondCopies sharedBucket
+	exceededUntil         atomic.Int64
+}
 
 // noSiteRates is shared by most sites, so that it stays in the CPU's cache.
 var noSiteRates siteRates
@@ -33,7 +39,7 @@ func configureSiteRate(previous *siteRate, id wire.RateID, rateMbps float64) *si
 	if rateMbps <= 0 {
 		return nil
 	}
-	rate := cmp.Or(previous, &siteRate{sharedBucket{id: id}, sharedBucket{id: wire.RateID{Kind: id.Kind | wire.RateSecondCopy, Index: id.Index}}})
+	rate := cmp.Or(previous, &siteRate{packets: sharedBucket{id: id}, secondCopies: sharedBucket{id: wire.RateID{Kind: id.Kind | wire.RateSecondCopy, Index: id.Index}}})
 	rate.packets.SetRate(rateMbps * 1e6)
 	rate.secondCopies.SetRate(rateMbps * 1e6)
 	return rate
@@ -79,15 +85,35 @@ func (r *siteRates) findBucket(id wire.RateID) *sharedBucket {
 	return &rate.packets
 }
 
-// applyRate reports whether packet is within rate. Another member counts the first copy of a second one. That passes
-// only while the first does too, because the destination would get the union of two members' choices.
-func (w *worker) applyRate(site *attachedSite, rate *siteRate, packet []byte, burst time.Duration, isSecondCopy bool) bool {
-	bucket, isAdmitted := &rate.packets, true
+// admitSecondCopy passes a second copy only while its first copy passes another member, because the
+// destination would get the union of two members' choices.
+func (r *siteRate) admitSecondCopy(now time.Duration, byteCount int, burst time.Duration) bool {
+	backlog := r.packets.GetBacklog(now)
+	// backlog can lag by a whole burst, so the burst's second copies count on top of it. That counts
+	// a packet twice if backlog does not lag, so it must not apply to traffic within the rate.
+	if now < time.Duration(r.exceededUntil.Load()) {
+		r.secondCopies.RaiseBacklog(now, backlog)
+	}
+	if backlog <= burst-secondCopyMargin && r.secondCopies.AddBytes(now, byteCount, burst) {
+		return true
+	}
+	// A refusal that may result from counting twice does not extend the time.
+	if backlog > burst-secondCopyMargin || now >= time.Duration(r.exceededUntil.Load()) {
+		r.exceededUntil.Store(int64(now + excessLifetime))
+	}
+	return false
+}
+
+// applyRate reports whether packet is within rate.
+func (w *worker) applyRate(site *attachedSite, rate *siteRate, packet []byte, burst time.Duration, isSecondCopy bool) (isAdmitted bool) {
+	bucket := &rate.packets
 	if isSecondCopy && w.node.hasSiblings() {
-		bucket, isAdmitted = &rate.secondCopies, rate.packets.GetBacklog(w.Now()) <= burst-secondCopyMargin
+		bucket, isAdmitted = &rate.secondCopies, rate.admitSecondCopy(w.Now(), len(packet), burst)
+	} else {
+		isAdmitted = bucket.AddBytes(w.Now(), len(packet), burst)
 	}
 	admittedBytes := 0
-	if isAdmitted = isAdmitted && bucket.AddBytes(w.Now(), len(packet), burst); isAdmitted {
+	if isAdmitted {
 		admittedBytes = len(packet)
 	}
 	w.shareBucketUsage(site, bucket, admittedBytes)
