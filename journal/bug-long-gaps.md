@@ -4,9 +4,9 @@
 
 **Symptom.** [Overloaded hosts](bug-slow-hosts.md) have caused gaps of 4 to 16 s. In a few [random scenarios](local-knowledge.md#what-remains) on real processes, a flow stopped for
 3 to 7 s, or a call exceeded its stretch. So did a call on a small, fast path in a lab that nearly filled its cores.
-[Two kills of a PoP](bug-two-kills-of-a-pop.md) and [an overloaded line](bug-overloaded-line.md) are fixed.
+[Two kills of a PoP](bug-two-kills-of-a-pop.md) are fixed. [An overloaded line](bug-overloaded-line.md) has its own entry.
 
-**Attempt.** The failing round of each seed was played alone in virtual time, once, with `-scenario-bulk` and after those fixes.
+**Attempt.** The failing round of each seed was played alone in virtual time, once, with `-scenario-bulk` and with the rate limit that was tried for an overloaded line.
 
 | Seed | Round | Result |
 | --- | --- | --- |

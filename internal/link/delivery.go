@@ -13,9 +13,6 @@ const (
 	MinLineRateBps = 500e3
 	// elasticMemory is how long a RecordElasticTraffic applies.
 	elasticMemory = 2 * time.Second
-	// longQueueDelay is the least queueing delay, beyond jitter, of a line that other traffic overloads. Its loss is
-	// attributed to the sender for overloadGracePeriod, in which a rate limit must start.
-	longQueueDelay, overloadGracePeriod = 15 * time.Millisecond, time.Second
 
 	// The loss rate of a line covers lineLossSamples datagrams, which is 4 s of a call. It fades within
 	// lineLossMemory while the line is idle.
@@ -37,16 +34,11 @@ type Delivery struct {
 	LossRate float64
 }
 
-// HasLongQueue reports whether QueueDelay is that of an overloaded line.
-func (d Delivery) HasLongQueue() bool { return d.QueueDelay >= longQueueDelay+3*d.Jitter }
-
 // line is the state of an access link as a whole.
 type line struct {
 	Delivery
 	elasticAt, busyAt, sampledAt time.Duration
 	repairCopyCount              int
-	// graceStartedAt is when the line last had no long queue, or its sender a limit against overload.
-	graceStartedAt time.Duration
 }
 
 // GetDelivery returns the zero value for a backbone link.
@@ -54,9 +46,6 @@ func (l *Link) GetDelivery() Delivery { return l.line.Delivery }
 
 // RecordElasticTraffic notes traffic that speeds up until the line drops some of it.
 func (l *Link) RecordElasticTraffic(now time.Duration) { l.line.elasticAt = now }
-
-// RecordOverloadLimit notes that the sender reduces its rate in response to a long queue.
-func (l *Link) RecordOverloadLimit(now time.Duration) { l.line.graceStartedAt = now }
 
 // HasElasticTraffic reports whether a RecordElasticTraffic applies.
 func (l *Link) HasElasticTraffic(now time.Duration) bool { return now-l.line.elasticAt < elasticMemory }
@@ -82,11 +71,7 @@ func (l *Link) recordDelivery(now time.Duration, acked *path, ack *wire.Ack, was
 	if isBusy {
 		state.busyAt = now
 	}
-	if !state.HasLongQueue() {
-		state.graceStartedAt = now
-	}
-	isFull = now-state.busyAt < time.Second && (l.HasElasticTraffic(now) && state.QueueDelay >= StandingQueueDelay ||
-		state.HasLongQueue() && now-state.graceStartedAt < overloadGracePeriod)
+	isFull = l.HasElasticTraffic(now) && now-state.busyAt < time.Second && state.QueueDelay >= StandingQueueDelay
 	if !isFull && !wasInterrupted && acked.provider == l.selection.SelectProvider(wire.AnyProvider, 0) && !acked.size.isMTULimited() {
 		state.LossRate = max(state.LossRate+(samples.lostCount-state.LossRate*samples.sentCount)/max(samples.sentCount, lineLossSamples), 0)
 	}

@@ -93,17 +93,16 @@ type Peer struct {
 	staleAddresses link.ProviderSet
 	timer          timer
 
-	name            string
-	isLocal         bool
-	addresses       [wire.MaxProviders]Address
-	qualities       [wire.MaxProviders]health.State
-	initiation      initiation
-	runs            *keyRuns
-	nextKeyID       uint8
-	isRemoved       bool
-	rateEstimator   shaper.Estimator
-	overloadLimiter shaper.OverloadLimiter
-	markDetector    markDetector
+	name          string
+	isLocal       bool
+	addresses     [wire.MaxProviders]Address
+	qualities     [wire.MaxProviders]health.State
+	initiation    initiation
+	runs          *keyRuns
+	nextKeyID     uint8
+	isRemoved     bool
+	rateEstimator shaper.Estimator
+	markDetector  markDetector
 	// sendKbps is the declared rate of an access line towards the peer, and receiveKbps that from it. 0 is unknown.
 	sendKbps, receiveKbps atomic.Uint32
 }

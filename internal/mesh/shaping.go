@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,8 +40,6 @@ type lineQueue struct {
 	recipients []*Peer
 	// isListed means that the queue is in a backlogList.
 	isListed bool
-	// droppedAt is when the queue was last full for a packet.
-	droppedAt time.Duration
 }
 
 // backlogList holds the queues with packets that one worker must send.
@@ -63,23 +60,11 @@ func (p *Peer) updateLineRate(now time.Duration) {
 	}
 	isLimited, rateBps := queue != nil && queue.isListed, declaredShare*1e3*float64(p.sendKbps.Load())
 	callAge := time.Duration(int32(uint32(now/flowTimeUnit)-line.expeditedTick.Load())) * flowTimeUnit
-	load := shaper.Load{IsLimited: isLimited, IsElastic: p.link.HasElasticTraffic(now)}
-	if queue != nil {
-		load.DroppedAt = queue.droppedAt
-	}
-	delivery, isDeclared := p.link.GetDelivery(), rateBps > 0
-	if !isDeclared && callAge.Abs() < callMemory {
-		p.rateEstimator.AddDelivery(now, delivery, load)
+	if rateBps == 0 && callAge.Abs() < callMemory {
+		p.rateEstimator.AddDelivery(now, p.link.GetDelivery(), shaper.Load{IsLimited: isLimited, IsElastic: p.link.HasElasticTraffic(now)})
 		rateBps = p.rateEstimator.RateBps
 	} else {
 		p.rateEstimator = shaper.Estimator{}
-	}
-	if !isDeclared {
-		p.overloadLimiter.AddDelivery(now, delivery, load)
-		if limitBps := p.overloadLimiter.RateBps; limitBps > 0 {
-			rateBps = min(cmp.Or(rateBps, limitBps), limitBps)
-			p.link.RecordOverloadLimit(now)
-		}
 	}
 	switch {
 	case queue == nil && rateBps > 0:
@@ -155,7 +140,6 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	ippacket.Parse(record.Data, &flow)
 	value := queue.PushEntry(w.now, record.Size(), flow.Label(0))
 	if value == nil {
-		queue.droppedAt = w.now
 		w.node.Drops.Add(drop.RateLimit, 1)
 		return false
 	}

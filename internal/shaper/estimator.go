@@ -53,8 +53,6 @@ type Load struct {
 	IsLimited bool
 	// IsElastic means that the traffic fills whatever capacity it finds.
 	IsElastic bool
-	// DroppedAt is when the Queue last refused a packet, or 0.
-	DroppedAt time.Duration
 }
 
 // AddDelivery takes the link's state after each acknowledgement.
