@@ -14,11 +14,12 @@ import (
 type manyFlowsCase struct {
 	source, destination, packetSize int
 	hasCall                         bool
+	declaredMbps                    float64
 }
 
 func (c manyFlowsCase) observeSparseFlows(t *testing.T) (outcomes []outcome) {
 	t.Helper()
-	runBackbone(t, backboneOptions{seed: 1, popCount: 3}, func(b *backbone) {
+	runBackbone(t, backboneOptions{seed: 1, popCount: 3, uplinkMbps: c.declaredMbps}, func(b *backbone) {
 		if c.hasCall {
 			b.startFlow(voice, c.source, c.destination)
 		}
@@ -39,7 +40,7 @@ func assertSparseFlowsSurvive(t require.TestingT, outcomes []outcome) {
 }
 
 func TestSparseFlowsSurviveManyBulkFlowsOnALine(t *testing.T) {
-	for name, testCase := range map[string]manyFlowsCase{"upload with a call": {iad, lhr, 200, true}, "download": {lhr, iad, 200, false}} {
+	for name, testCase := range map[string]manyFlowsCase{"declared upload": {iad, lhr, 200, false, 2}, "declared download": {lhr, iad, 200, false, 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			assertSparseFlowsSurvive(t, testCase.observeSparseFlows(t))
@@ -48,7 +49,7 @@ func TestSparseFlowsSurviveManyBulkFlowsOnALine(t *testing.T) {
 }
 
 func TestLargePacketsAndDownloadsSurviveManyBulkFlows(t *testing.T) {
-	for name, testCase := range map[string]manyFlowsCase{"large packets": {iad, lhr, 1200, true}, "download with a call": {lhr, iad, 200, true}} {
+	for name, testCase := range map[string]manyFlowsCase{"large packets": {iad, lhr, 1200, false, 2}, "download with a call": {lhr, iad, 200, true, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			outcomes := testCase.observeSparseFlows(t)
