@@ -91,7 +91,7 @@ func (l *Link) findAlternative(p *path) *path {
 	if first := l.selection.SelectProvider(wire.AnyProvider, 0); first != p.provider {
 		return l.findPath(first)
 	}
-	return l.findPath(l.selection.SelectProvider(wire.AnyProvider, 1))
+	return l.findPath(l.selection.getSecondProvider())
 }
 
 // TakeAck returns the acknowledgement that the peer awaits on provider, if any, for a datagram

@@ -60,14 +60,20 @@ func (s Selection) IsProbeOverdue() bool { return s&selectionProbeOverdue != 0 }
 func (s Selection) GetBestProviders() ProviderSet { return ProviderSet(s) }
 
 // SelectProvider returns preferred, unless another path has a better state. Otherwise it returns
-// the best provider for copy 0 of a packet, and another one for copy 1.
+// the best provider for copy 0 of a packet, and for copy 1 another one, unless only the best delivers.
 func (s Selection) SelectProvider(preferred wire.ProviderID, copyNumber uint8) wire.ProviderID {
 	if s.GetBestProviders().Contains(preferred) {
 		return preferred
 	}
-	if copyNumber == 0 {
-		return wire.ProviderID(s >> selectionFirstShift & 15)
+	first, second := wire.ProviderID(s>>selectionFirstShift&15), s.getSecondProvider()
+	if copyNumber == 0 || s.IsDelivering(first) && !s.IsDelivering(second) {
+		return first
 	}
+	return second
+}
+
+// getSecondProvider returns the best provider after the first, even if its path is down.
+func (s Selection) getSecondProvider() wire.ProviderID {
 	return wire.ProviderID(s >> selectionSecondShift & 15)
 }
 
@@ -117,7 +123,7 @@ func (l *Link) updateSelection(now time.Duration) time.Duration {
 		incumbent = l.paths[int(l.phase%time.Duration(len(l.paths)))].provider
 	}
 	first := l.findBestPath(now, incumbent, 0)
-	second := cmp.Or(l.findBestPath(now, l.selection.SelectProvider(wire.AnyProvider, 1), 1<<first.provider), first)
+	second := cmp.Or(l.findBestPath(now, l.selection.getSecondProvider(), 1<<first.provider), first)
 	state, bestRank, next := l.getState(now, first), l.rankPath(now, first), Never
 	var acceptable, mtuLimited, split, held, delivering, overdue ProviderSet
 	for _, current := range l.paths {
