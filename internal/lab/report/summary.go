@@ -59,12 +59,12 @@ func (r *Report) describeResult() string {
 		ExitBroken:  "FAIL: a promise was broken.",
 		ExitInvalid: "INVALID: no promise was broken, but this is not a pass.",
 	}[r.ExitCode()]
+	if r.Lab.MayHaveStarvedNodes {
+		result += fmt.Sprintf(" The host may be the cause: steal time was %.0f%% of the lab's cores, and other programs used %.0f%%. Repeat the run on idle cores.",
+			r.Lab.StealPercent, r.Lab.OtherProgramsPercent)
+	}
 	if r.Valid {
 		return result
-	}
-	if r.Lab.MayHaveStarvedNodes {
-		return result + fmt.Sprintf(" The host may be the cause: steal time was %.0f%% of the lab's cores, and other programs used %.0f%%. Repeat the run on idle cores.",
-			r.Lab.StealPercent, r.Lab.OtherProgramsPercent)
 	}
 	return result + fmt.Sprintf(" The lab itself fell behind: p99 lateness was %.1f ms in the emulator and %.1f ms in the generator "+
 		"(limit 5 ms), and the emulator's sockets dropped %.3f%% (limit 0.01%%). Free some cores or run a smaller scenario.",
