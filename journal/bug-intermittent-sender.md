@@ -16,3 +16,7 @@ possible sender would leave bulk nothing.
 failovers within 5 minutes create one too. Bursts of several pairs that coincide and exceed three quarters of a link's spare capacity are not covered, nor are periods over 5 minutes.
 
 **Tests.** `TestLimitHoldsBesideAnIntermittentSender`, `TestBulkLeavesRoomForBursts`, `TestOnlyARecurringPeakIsHeldUntilItExpires`. `TestLimitHoldsAtTheFirstBurstOfASender` is expected to fail.
+
+**A bug of that fix.** An independent model tester of traffic engineering held bulk to 2% of an idle path for 45 s, with two transfers of 0.7 s that filled it.
+A burst of over three quarters of a link's spare capacity now gets no reserve, so bulk keeps at least a quarter (`TestTwoShortTransfersStarveNoBulk`).
+Such a burst takes its window over 85%, as in 0.2.0. A limit of 10 s on the period was tried first, and gave up the limit for small bursts too.

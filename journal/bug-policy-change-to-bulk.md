@@ -11,3 +11,6 @@ Found by an independent model tester that checked a record of all packets agains
 **Cost.** A change of class rules reaches the PoPs up to 0.5 s later if some pair carries more than its bulk limit. Deny rules alone do not wait.
 
 **Tests.** `TestPolicyChangeToBulkLosesNothing`, `TestDenyRulesChangeNoClassification`.
+
+**A bug of that fix.** An independent model tester of traffic engineering took a port to 94% with any edit of a class rule: backlogged bulk used the reservation at once.
+A pair whose bulk is already limited now gets none (`TestPolicyEditRaisesNoLimitOfBackloggedBulk`).

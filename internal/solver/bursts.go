@@ -2,29 +2,26 @@ package solver
 
 import "vasterline.dev/vasterline/internal/wire"
 
-const (
-	// maxBurstSumFraction of a link's spare capacity bounds the reserve for several bursts, which seldom all coincide.
-	maxBurstSumFraction = 0.75
-	// minBulkUtilization keeps bulk flowing beside any burst. targetUtilization with it is still under 85%.
-	minBulkUtilization = 0.02
-)
+// maxReserveFraction of a link's spare capacity bounds the reserve. A larger burst, such as any TCP download, gets
+// none, because bulk would starve between bursts. Several smaller ones seldom all coincide.
+const maxReserveFraction = 0.75
 
 // reserveBursts follows the latency classes, and withholds capacity from bulk on the installed routes of each Burst.
 // No policer can take it back in time: a burst reaches a receiver's port a round trip before the bulk of other PoPs yields.
 func (s *solution) reserveBursts() {
-	type reserve struct{ sumBps, maxBps float64 }
-	reserves := map[int]reserve{}
+	getMaxReserve := func(link int) float64 { return maxReserveFraction * s.resources[link].getSpareBps(targetUtilization) }
+	reservesBps := map[int]float64{}
 	for source, pop := range s.PoPs {
 		for _, burst := range s.bursts[pop.ID] {
 			s.visitBurstLinks(source, burst, func(link int, rateBps float64) {
-				reserves[link] = reserve{reserves[link].sumBps + rateBps, max(reserves[link].maxBps, rateBps)}
+				if rateBps <= getMaxReserve(link) {
+					reservesBps[link] += rateBps
+				}
 			})
 		}
 	}
-	for link, reserved := range reserves {
-		r := &s.resources[link]
-		rateBps := max(reserved.maxBps, min(reserved.sumBps, maxBurstSumFraction*r.getSpareBps(targetUtilization)))
-		r.loadBps += max(min(rateBps, r.getSpareBps(targetUtilization-minBulkUtilization)), 0)
+	for link, rateBps := range reservesBps {
+		s.resources[link].loadBps += max(min(rateBps, getMaxReserve(link)), 0)
 	}
 }
 

@@ -105,6 +105,10 @@ func (s *solution) listReclassifiedSuccessors(class Class) (successors []success
 			continue
 		}
 		for _, original := range s.listPlacements(other) {
+			// Backlogged bulk would use the added rate at once, whether or not any flow changes its class.
+			if bulk := s.placements[s.getEntryIndex(original.source, original.target, s.findClass(class.ID))]; bulk != nil && bulk.isUnsatisfied() {
+				continue
+			}
 			for _, list := range s.listStartRoutes(original.pair) {
 				successors = append(successors, successor{list, original})
 			}

@@ -286,7 +286,7 @@ func TestBulkLeavesRoomForBursts(t *testing.T) {
 	for _, test := range []struct {
 		burstsBps           []float64
 		expectedReservedBps float64
-	}{{[]float64{5e6, 4e6}, 9e6}, {[]float64{10e6, 10e6, 10e6}, 15e6}, {[]float64{18e6, 10e6}, 18e6}, {[]float64{50e6}, 19.6e6}} {
+	}{{[]float64{5e6, 4e6}, 9e6}, {[]float64{10e6, 10e6, 10e6}, 15e6}, {[]float64{14e6}, 14e6}, {[]float64{18e6, 10e6}, 10e6}, {[]float64{50e6}, 0}} {
 		f := newFixture(solvertest.NewChain(5, 1e8, 1e9))
 		for provider := range solvertest.ProviderCount {
 			f.Topology.PoPs[4].Ports[provider].InboundBps = 25e6
