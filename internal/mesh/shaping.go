@@ -120,12 +120,12 @@ func (p *Peer) GetLineLossRate() float64 {
 	return p.link.GetDelivery().LossRate
 }
 
-// shapePacket reports whether the caller must send record now. Otherwise it has been queued or dropped.
-func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
+// shapePacket reports whether the caller must send record now. Otherwise it has been queued, unless isDropped.
+func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) (isDue, isDropped bool) {
 	w.samplePacket(hop, record.Data)
 	queue := hop.Peer.line.queue.Load()
 	if queue == nil {
-		return true
+		return true, false
 	}
 	queue.mutex.Lock()
 	if hop.IsExpedited {
@@ -133,7 +133,7 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 		queue.ChargeBytes(w.now, lineBytes)
 		queue.mutex.Unlock()
 		w.reportLineUsage(hop, lineBytes)
-		return true
+		return true, false
 	}
 	defer queue.mutex.Unlock()
 	var flow ippacket.Flow
@@ -141,14 +141,14 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	value := queue.PushEntry(w.now, record.Size(), flow.Label(0))
 	if value == nil {
 		w.node.Drops.Add(drop.RateLimit, 1)
-		return false
+		return false, true
 	}
 	queue.recipients = append(queue.recipients, hop.Peer)
 	if record.Encode(value); !queue.isListed {
 		queue.isListed = true
 		w.node.workers[slices.Index(w.node.timerQueues, queue.timerQueue)].addBacklog(queue)
 	}
-	return false
+	return false, false
 }
 
 // samplePacket notes the kinds of traffic on a line, from one packet per flowTimeUnit.

@@ -114,8 +114,8 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 	if !isChargedPerCopy && !w.applyDownloadRate(site, treatment, packet.Data) {
 		return drop.RateLimit
 	}
-	reason := w.sendSitePacket(site, treatment, packet)
-	if reason == drop.None {
+	isAccepted, reason := w.sendSitePacket(site, treatment, packet)
+	if isAccepted {
 		w.countPacket(key, &packet, copyNumber != 0)
 	}
 	return reason
@@ -156,11 +156,12 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 	}
 }
 
-// sendSitePacket sends a valid IP packet to the site's edge or router.
-func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) drop.Reason {
+// sendSitePacket sends a valid IP packet to the site's edge or router. reason is drop.None for a drop
+// by the queue of an edge's line, which counts it itself.
+func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) (isAccepted bool, reason drop.Reason) {
 	if site.tunnel != nil {
-		return w.sendRouterPacket(site, packet.Data)
+		reason = w.sendRouterPacket(site, packet.Data)
+		return reason == drop.None, reason
 	}
-	w.SendOnUplinks(site.getActiveEdge(), treatment, packet)
-	return drop.None
+	return w.SendOnUplinks(site.getActiveEdge(), treatment, packet), drop.None
 }

@@ -85,6 +85,16 @@ func TestReceivedBytesExcludeWhatTheRateLimitDrops(t *testing.T) {
 	})
 }
 
+func TestReceivedBytesExcludeWhatTheQueueOfAnUplinkDrops(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1704, popCount: 2, uplinkMbps: 0.2}, func(b *backbone) {
+		limited := b.scheduleFlow(large, lhr, iad, 0, 200)
+		time.Sleep(6 * time.Second)
+		require.Less(b.t, limited.countDeliveredBytes(), 150_000)
+		assert.Equal(b.t, map[string]int{"default sent": 300_000, "default received": limited.countDeliveredBytes()}, b.sumBilledBytes())
+	})
+}
+
 func TestPacketWhoseFirstCopyIsLostCountsOnce(t *testing.T) {
 	for _, siteCount := range []int{4, 12} {
 		t.Run(fmt.Sprint(siteCount, " sites"), func(t *testing.T) {
