@@ -77,6 +77,9 @@ func newUndrainCommand() *cobra.Command {
 			part.member = vasterlinev1.FormatNodeName(popName, index)
 		}
 		object, err := call.Get(ctx, vasterlinev1.KindPop, popName)
+		if err == nil && part == (popPart{}) {
+			err = checkAnyMemberUndrained(object.GetPop())
+		}
 		return &maintenanceStep{
 			operation: vasterlinev1.NewSetDrained(name, *provider, false),
 			query:     &vasterlinev1.GetNetworkStatusRequest{},
@@ -89,4 +92,20 @@ func newUndrainCommand() *cobra.Command {
 			completionMessage: formatDrainTarget(name, *provider) + " is undrained",
 		}, err
 	})
+}
+
+// checkAnyMemberUndrained fails if pop would stay drained through its members. The command does not undrain
+// them itself, because one may be about to stop.
+func checkAnyMemberUndrained(pop *vasterlinev1.Pop) error {
+	var names []string
+	for _, member := range pop.ListJoinedMembers() {
+		if !member.Drained {
+			return nil
+		}
+		names = append(names, vasterlinev1.FormatNodeName(pop.Name, member.Index))
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("pop %s would stay drained, because all its members are drained; first undrain one of %s", pop.Name, abbreviateList(names, 20))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -11,8 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/api/client"
+	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/controllertest"
 	"vasterline.dev/vasterline/internal/nodeconfig"
+	"vasterline.dev/vasterline/internal/pki"
 	"vasterline.dev/vasterline/internal/profile"
 )
 
@@ -115,6 +119,21 @@ func TestDrainAndMove(t *testing.T) {
 	s.runCommand("pop", "undrain", "iad")
 	assert.Regexp(t, `iad +1 +no +no +a .*\nlhr +2 +no +no +a\(drained\)`, s.runCommand("get", "pops"))
 	assert.Equal(t, "site london is at iad, lhr\n", s.runCommand("site", "move", "london", "iad"))
+}
+
+func TestUndrainFailsWhileAllMembersAreDrained(t *testing.T) {
+	s, cluster := startOperatorSession(t)
+	s.runWithInput(0, `pops: [{name: iad, ports: [{provider: a, address: "127.0.0.1:7001", capacity_mbps: 100}], members: [{index: 1, addresses: {a: "127.0.0.1:7003"}}]}]`, "apply", "-f", "-")
+	_, tlsPublicKey, err := pki.GenerateKey()
+	require.NoError(t, err)
+	_, err = client.Join(t.Context(), cluster.CreateJoinToken(vasterlinev1.KindPop, "iad"),
+		&vasterlinev1.JoinRequest{PublicKey: bytes.Repeat([]byte{7}, 32), TlsPublicKey: tlsPublicKey})
+	require.NoError(t, err)
+	s.runCommand("pop", "drain", "iad/0", "--no-wait")
+	assert.Contains(t, s.runWithInput(1, "", "pop", "undrain", "iad", "--no-wait"), "all its members are drained; first undrain one of iad/0")
+	s.runCommand("pop", "undrain", "iad", "--provider", "a", "--no-wait")
+	s.runCommand("pop", "undrain", "iad/0", "--no-wait")
+	s.runCommand("pop", "undrain", "iad", "--no-wait")
 }
 
 func TestBackupAndRestoreCommands(t *testing.T) {

@@ -153,6 +153,16 @@ func TestDrainIsSafeOnlyOnceNoTrafficCanArrive(t *testing.T) {
 	})
 }
 
+func TestPoPWhoseMembersAreAllDrainedHasADrainStatus(t *testing.T) {
+	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
+		pop := solvertest.ListPoPs(model.Topology)[1]
+		pop.Identity, pop.Members = &vasterlinev1.Identity{NodeId: uint64(pop.Id)}, []*vasterlinev1.Member{{Drained: true}}
+		model.Planner.ApplyConfig(&vasterlinev1.ConfigUpdate{Revision: 2, Put: []*vasterlinev1.Object{vasterlinev1.NewObject(pop)}})
+		model.Run(time.Second)
+		assert.NotNil(t, callService(t, s.GetNetworkStatus, &vasterlinev1.GetNetworkStatusRequest{Pop: "p1"}).Pops[0].Drain)
+	})
+}
+
 func TestExplanationNamesTheCause(t *testing.T) {
 	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
 		explainClass := func(class string) string {

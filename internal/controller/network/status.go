@@ -86,7 +86,7 @@ func buildPoPStatus(snapshot *planner.Snapshot, index int) *vasterlinev1.PopStat
 			status.Ports = append(status.Ports, buildPortStatus(snapshot, index, provider))
 		}
 	}
-	if pop.Drained {
+	if pop.IsOutOfService() {
 		status.Drain = buildDrainProgress(snapshot, index, wire.AnyProvider)
 	}
 	addMemberStatuses(status, snapshot, index)
