@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // traceTimeout covers a PoP's wait for its probes and a round trip to that PoP.
@@ -28,9 +31,9 @@ type Tracer struct {
 }
 
 // Trace implements the method of NetworkService.
-func (t Tracer) Trace(ctx context.Context, request *connect.Request[vasterlinev1.TraceRequest],
+func (s service) Trace(ctx context.Context, request *connect.Request[vasterlinev1.TraceRequest],
 ) (*connect.Response[vasterlinev1.TraceResponse], error) {
-	state, flow := t.GetState(), request.Msg
+	state, flow := s.GetState(), request.Msg
 	site, err := findSite(ctx, state, flow.Site)
 	if err != nil {
 		return nil, err
@@ -41,7 +44,11 @@ func (t Tracer) Trace(ctx context.Context, request *connect.Request[vasterlinev1
 	if len(site.Pops) == 0 {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %q has no PoPs yet", site.Name))
 	}
-	response, err := t.traceAtIngress(ctx, state, site, flow)
+	var assignedPoPs []*vasterlinev1.Pop
+	for _, name := range site.Pops {
+		assignedPoPs = append(assignedPoPs, state.FindObject(vasterlinev1.KindPop, name).GetPop())
+	}
+	response, err := s.traceAtIngress(ctx, site, assignedPoPs, flow)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -62,29 +69,48 @@ func completeFlow(flow *vasterlinev1.TraceRequest, site *vasterlinev1.Site, stat
 	return err
 }
 
-// traceAtIngress asks all members of both PoPs of site, because only they know which of them the site is using.
-func (t Tracer) traceAtIngress(ctx context.Context, state *config.State, site *vasterlinev1.Site, flow *vasterlinev1.TraceRequest,
-) (*vasterlinev1.TraceResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, traceTimeout)
-	defer cancel()
-	var names []string
-	var nodeIDs []uint64
-	for _, popName := range site.Pops {
-		pop := state.FindObject(vasterlinev1.KindPop, popName).GetPop()
+// listFormerPoPs returns the PoPs that report a session with site, although it has been moved away from them.
+func listFormerPoPs(snapshot *planner.Snapshot, site *vasterlinev1.Site) (pops []*vasterlinev1.Pop) {
+	if snapshot == nil {
+		return nil
+	}
+	for _, pop := range snapshot.PoPs {
+		if report := snapshot.Reports[wire.PoPID(pop.Id)]; !slices.Contains(site.Pops, pop.Name) && report.IsFresh() && slices.Contains(report.GetConnectedSites(), site.Id) {
+			pops = append(pops, pop)
+		}
+	}
+	return pops
+}
+
+// listTraceNodes returns the names and node IDs of the members of pops.
+func listTraceNodes(pops []*vasterlinev1.Pop) (names []string, nodeIDs []uint64) {
+	for _, pop := range pops {
 		if len(pop.GetMembers()) == 0 || !pop.HasJoined() {
-			names, nodeIDs = append(names, popName), append(nodeIDs, pop.GetIdentity().GetNodeId())
+			names, nodeIDs = append(names, pop.GetName()), append(nodeIDs, pop.GetIdentity().GetNodeId())
 			continue
 		}
 		for _, member := range pop.ListJoinedMembers() {
-			names, nodeIDs = append(names, vasterlinev1.FormatNodeName(popName, member.Index)), append(nodeIDs, member.Identity.NodeId)
+			names, nodeIDs = append(names, vasterlinev1.FormatNodeName(pop.Name, member.Index)), append(nodeIDs, member.Identity.NodeId)
 		}
 	}
+	return names, nodeIDs
+}
+
+// traceAtIngress asks all members of the assigned and former PoPs of site, because only they know which of them the site is using.
+func (s service) traceAtIngress(ctx context.Context, site *vasterlinev1.Site, assignedPoPs []*vasterlinev1.Pop, flow *vasterlinev1.TraceRequest,
+) (*vasterlinev1.TraceResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, traceTimeout)
+	defer cancel()
+	names, nodeIDs := listTraceNodes(assignedPoPs)
+	formerNames, formerNodeIDs := listTraceNodes(listFormerPoPs(s.Planner.GetSnapshot(), site))
+	assignedCount := len(names)
+	names, nodeIDs = append(names, formerNames...), append(nodeIDs, formerNodeIDs...)
 	results, failures := make([]*controlv1.TraceResult, len(names)), make([]error, len(names))
 	var requests sync.WaitGroup
 	for index, name := range names {
 		requests.Go(func() {
 			var err error
-			if results[index], err = t.RequestTrace(ctx, nodeIDs[index], flow); err != nil {
+			if results[index], err = s.RequestTrace(ctx, nodeIDs[index], flow); err != nil {
 				failures[index] = fmt.Errorf("pop %s, which site %s may be using, gave no trace: %w", name, site.Name, err)
 			}
 		})
@@ -96,7 +122,11 @@ func (t Tracer) traceAtIngress(ctx context.Context, state *config.State, site *v
 			warnings, results[index] = append(warnings, failure.Error()), nil
 		}
 	}
-	best := SelectIngressTrace(results)
+	// An edge prefers every assigned PoP that works, even a drained one, so a former PoP that is only idle does not outrank it.
+	best, former := SelectIngressTrace(results[:assignedCount]), SelectIngressTrace(results[assignedCount:])
+	if best == nil || best.IngressRole == controlv1.TraceResult_DISCONNECTED || former.GetIngressRole() == controlv1.TraceResult_ACTIVE {
+		best = SelectIngressTrace([]*controlv1.TraceResult{best, former})
+	}
 	if best == nil {
 		return nil, errors.Join(failures...)
 	}
