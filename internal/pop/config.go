@@ -110,4 +110,3 @@ func (n *Node) ApplyConfig(update *vasterlinev1.ConfigUpdate) error {
 	}
 	return nil
 }
-
