@@ -16,14 +16,16 @@ const (
 	pinRenewalAge, lastingPinRenewalAge = time.Second, 30 * time.Minute
 	// pinLifetime ends that guess.
 	pinLifetime = time.Minute
+	// duplicationLifetime ends a guess that a change of policy has outdated.
+	duplicationLifetime = time.Hour
 )
 
 // treatmentTable caches the PoP's hints for flows that are expedited or duplicated. A wrong or
 // missing entry costs one round trip to the PoP, which then sends the hint again.
 type treatmentTable struct {
 	// These are from the wire.AccessStatus.
-	duplicatedCodePoints, duplicatedPorts atomic.Uint64
-	hasBackupSites                        atomic.Bool
+	duplicatedFlows atomic.Pointer[wire.FlowFilter]
+	hasBackupSites  atomic.Bool
 
 	mutex         sync.RWMutex
 	byFlow        map[wire.HintedFlow]cachedHint
@@ -37,8 +39,8 @@ type cachedHint struct {
 }
 
 type destinationHint struct {
-	pin                  wire.Pin
-	pinnedAt, renewalAge time.Duration
+	pin                                   wire.Pin
+	pinnedAt, renewalAge, duplicatedUntil time.Duration
 }
 
 // pinState is what the edge knows of the destination site of one packet.
@@ -55,7 +57,7 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 		destination = t.byDestination[wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}]
 	}
 	hint, isKnown := t.byFlow[wire.HintedFlow{FlowLabel: flow.Label(site), DSCP: flow.DSCP}]
-	if !isKnown && t.mayBeDuplicated(flow) {
+	if !isKnown && (now < destination.duplicatedUntil || t.matchesDuplicatedFlows(flow)) {
 		hint.treatment = wire.TreatmentDuplicated
 	}
 	age := now - destination.pinnedAt
@@ -66,15 +68,9 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 	return hint, state
 }
 
-func (t *treatmentTable) mayBeDuplicated(flow *ippacket.Flow) bool {
-	filter := wire.FlowFilter{CodePoints: t.duplicatedCodePoints.Load(), Ports: t.duplicatedPorts.Load()}
-	switch {
-	case filter.MatchesCodePoint(flow.DSCP):
-		return true
-	case flow.HasPorts():
-		return filter.MatchesPort(flow.DestinationPort) || filter.MatchesPort(flow.SourcePort)
-	}
-	return flow.Fragment.IsLater() && filter.Ports != 0
+func (t *treatmentTable) matchesDuplicatedFlows(flow *ippacket.Flow) bool {
+	filter := t.duplicatedFlows.Load()
+	return filter != nil && filter.MatchesFlow(flow.DSCP, flow.Protocol, flow.SourcePort, flow.DestinationPort)
 }
 
 func (t *treatmentTable) applyHint(hint wire.FlowHint) {
@@ -98,7 +94,10 @@ func (t *treatmentTable) applyDestinationHint(now time.Duration, hint wire.Desti
 			entry.renewalAge = lastingPinRenewalAge
 		}
 	}
-	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && !t.hasBackupSites.Load() {
+	if hint.IsDuplicated {
+		entry.duplicatedUntil = now + duplicationLifetime
+	}
+	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && now >= entry.duplicatedUntil && !t.hasBackupSites.Load() {
 		delete(t.byDestination, hint.HintedDestination)
 	}
 }

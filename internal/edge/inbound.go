@@ -53,8 +53,7 @@ func (r *receiver) HandleRecord(peer *mesh.Peer, recordType wire.RecordType, val
 		if status, ok := wire.ParseAccessStatus(value); ok {
 			sender.isReady.Store(status.IsReady)
 			if sender.supportsPins.Store(status.SupportsPins); status.SupportsPins {
-				r.node.treatments.duplicatedCodePoints.Store(status.DuplicatedFlows.CodePoints)
-				r.node.treatments.duplicatedPorts.Store(status.DuplicatedFlows.Ports)
+				r.node.treatments.duplicatedFlows.Store(new(status.DuplicatedFlows))
 				r.node.treatments.hasBackupSites.Store(status.HasBackupSites)
 			}
 			if !sender.isSplit.Swap(status.IsSplit) && status.IsSplit {

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -39,7 +41,7 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 		active = standby
 	case secondMember != nil && treatment&wire.TreatmentDuplicated != 0 && s.pin.isReliable:
 		s.sendDivergentCopy(secondMember, treatment&^wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
-	case secondMember != nil && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && secondMember.canRelieve(active):
+	case secondMember != nil && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && secondMember.canRelieve(s.Now(), active):
 		active = secondMember
 	}
 	s.sendCopy(active, treatment, packet)
@@ -74,7 +76,8 @@ func (n *Node) findWorkingStandby(active *popLink) *popLink {
 
 // canRelieve reports whether the link to home is lossy and p, the link to its sibling, is not known to be. Expedited
 // packets stay with home: the loss is more often that of the site's line, and only a lossy link sends repair copies.
-func (p *popLink) canRelieve(home *popLink) bool {
-	return home.getPeer().Selection().State() == health.Lossy &&
+// Other packets then stay too, because only that link limits them to the rate of the line.
+func (p *popLink) canRelieve(now time.Duration, home *popLink) bool {
+	return home.getPeer().Selection().State() == health.Lossy && !home.getPeer().HasRecentCall(now) &&
 		p.getPeer().Selection().State() > health.Lossy && p.isReady.Load() && !p.peers.IsUnresponsive()
 }

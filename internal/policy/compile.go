@@ -65,7 +65,9 @@ func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *
 				block.denyRules = block.denyRules.add(index)
 			} else {
 				class := parseValue(parser, "class", object.GetClass(), newResolver(&t.classIDs))
-				block.rules[index].class, list.flowFilters[class] = class, list.flowFilters[class].Union(selectors.buildFlowFilter(index))
+				filter := list.flowFilters[class]
+				filter.AddFilter(selectors.buildFlowFilter(index))
+				block.rules[index].class, list.flowFilters[class] = class, filter
 			}
 		}
 		selectors.buildIndexes(&block)

@@ -1,35 +1,41 @@
 package policy
 
-import "vasterline.dev/vasterline/internal/wire"
+import (
+	"maps"
+	"slices"
 
-// buildFlowFilter covers the rule at index by its most selective field that an edge can test.
-func (c *selectorColumns) buildFlowFilter(index int) wire.FlowFilter {
-	codePoints := buildBitmap(c.codePoints[index])
-	switch destinationPorts, sourcePorts := c.destinationPorts[index], c.sourcePorts[index]; {
-	case codePoints&1 == 0: // Most packets have DSCP 0.
-		return wire.FlowFilter{CodePoints: codePoints}
-	case len(destinationPorts) > 0:
-		return wire.FlowFilter{Ports: buildBitmap(destinationPorts)}
-	case len(sourcePorts) > 0:
-		return wire.FlowFilter{Ports: buildBitmap(sourcePorts)}
-	}
-	return wire.FlowFilter{CodePoints: codePoints}
-}
+	"vasterline.dev/vasterline/internal/wire"
+)
 
-// buildBitmap sets the bit of each value of selector, modulo 64. An empty selector matches every value.
-func buildBitmap(selector []valueRange) (bitmap uint64) {
-	if len(selector) == 0 {
-		return ^bitmap
+// maxPredictedPortCount bounds a port range in a wire.FlowFilter. A wrong guess doubles a short flow, which can overload a line.
+const maxPredictedPortCount = 256
+
+// buildFlowFilter covers the rule at index by its DSCPs or its ports. It is empty if neither is selective.
+func (c *selectorColumns) buildFlowFilter(index int) (filter wire.FlowFilter) {
+	for _, values := range c.codePoints[index] {
+		filter.CodePoints |= 2<<values.last - 1<<values.first
 	}
-	for _, values := range selector {
-		for value := values.first; value <= min(values.last, values.first+63); value++ {
-			bitmap |= 1 << (value % 64)
+	if filter.CodePoints != 0 && filter.CodePoints&1 == 0 { // Most packets have DSCP 0.
+		return filter
+	}
+	filter.CodePoints = 0
+	var added wire.PortRange
+	if protocols := c.protocols[index]; len(protocols) == 1 && protocols[0].first == protocols[0].last {
+		added.Protocol = uint8(protocols[0].first)
+	}
+	ports := c.destinationPorts[index]
+	if len(ports) == 0 {
+		ports, added.IsSource = c.sourcePorts[index], true
+	}
+	for _, values := range ports {
+		if added.First, added.Last = uint16(values.first), uint16(values.last); values.last-values.first < maxPredictedPortCount {
+			filter.AddPortRange(added)
 		}
 	}
-	return bitmap
+	return filter
 }
 
-// GetDuplicatedFlows returns a filter that matches every flow of a tenant that may have a class with two copies.
+// GetDuplicatedFlows returns a filter for the flows of a tenant that probably have a class with two copies.
 func (t *Table) GetDuplicatedFlows(id wire.TenantID) (filter wire.FlowFilter) {
 	if t.defaultClass != nil && t.defaultClass.Copies > 1 {
 		return wire.FlowFilter{CodePoints: ^uint64(0)}
@@ -42,9 +48,9 @@ func (t *Table) GetDuplicatedFlows(id wire.TenantID) (filter wire.FlowFilter) {
 		if list == nil {
 			continue
 		}
-		for classID, classFilter := range list.flowFilters {
+		for _, classID := range slices.Sorted(maps.Keys(list.flowFilters)) {
 			if class := t.classes[classID]; class != nil && class.Copies > 1 {
-				filter = filter.Union(classFilter)
+				filter.AddFilter(list.flowFilters[classID])
 			}
 		}
 	}

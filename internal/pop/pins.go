@@ -93,7 +93,11 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 		hint.HasPin = hasAuthority && (needsConfirmation || isPinned != (hint.Pin != 0))
 	}
 	hint.IsLasting = hint.HasPin && hint.Pin == 0 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
-	if hint.HasPin && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
+	if expected&wire.TreatmentDuplicated != 0 && expected&^received != 0 {
+		filter := w.config.policy.GetDuplicatedFlows(destination.Tenant)
+		hint.IsDuplicated = !filter.MatchesFlow(w.flow.DSCP, w.flow.Protocol, w.flow.SourcePort, w.flow.DestinationPort)
+	}
+	if (hint.HasPin || hint.IsDuplicated) && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {
 		hint.HintedDestination = wire.HintedDestination{Address: w.flow.Destination.As16(), DSCP: w.flow.DSCP}
 		for edge := range source.edges.all {
 			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, hint)

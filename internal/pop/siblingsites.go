@@ -192,14 +192,16 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 }
 
 // deliverToSite is deliverPacket, at a sibling if only that reaches the site, or only that has a link without loss.
-// Loss moves no expedited packet, which has repair copies here. attached may be nil.
+// Loss moves no expedited packet, which has repair copies here, nor any beside a call, which only this link limits to the
+// rate of the line. attached may be nil.
 func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
 	sibling := attached.findTunnelOwner()
 	if w.node.needsSibling(attached) {
 		sibling = w.node.findSiblingSite(delivery.Site).sibling
-	} else if delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) {
+	} else if delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) &&
+		attached != nil && attached.hasEdge() && !attached.getPeer().HasRecentCall(w.Now()) {
 		w.querySiblings(delivery.Site)
-		if found := w.node.findSiblingSite(delivery.Site); found.grade.Reason() > health.PacketLoss {
+		if found := w.node.findSiblingSite(delivery.Site); found.grade.Reason() > health.PacketLoss && w.node.siblings.members.GetView().Eligible.Contains(found.sibling.index) {
 			sibling = found.sibling
 		}
 	}

@@ -38,24 +38,9 @@ type DestinationHint struct {
 	HasPin bool
 	// IsLasting means that only a change of the configuration can outdate Pin.
 	IsLasting bool
+	// IsDuplicated means that some flow to the destination has two copies.
+	IsDuplicated bool
 }
 
 // Type implements Message.
 func (DestinationHint) Type() MessageType { return MessageDestinationHint }
-
-// FlowFilter matches a superset of the flows of some rules, without telling an edge the rules.
-type FlowFilter struct {
-	// CodePoints has one bit per DSCP, and Ports one per source or destination port modulo 64.
-	CodePoints, Ports uint64
-}
-
-// Union returns a filter that matches the flows of f and those of other.
-func (f FlowFilter) Union(other FlowFilter) FlowFilter {
-	return FlowFilter{f.CodePoints | other.CodePoints, f.Ports | other.Ports}
-}
-
-// MatchesCodePoint reports whether f matches all flows with dscp.
-func (f FlowFilter) MatchesCodePoint(dscp uint8) bool { return f.CodePoints>>dscp&1 != 0 }
-
-// MatchesPort reports whether f matches all flows from or to port.
-func (f FlowFilter) MatchesPort(port uint16) bool { return f.Ports>>(port%64)&1 != 0 }

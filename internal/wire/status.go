@@ -63,7 +63,7 @@ func (s AccessStatus) Append(buffer []byte) []byte {
 	}
 	buffer = s.Edges.append(binary.BigEndian.AppendUint64(buffer, s.RoutesDigest))
 	if s.SupportsPins {
-		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.DuplicatedFlows.CodePoints), s.DuplicatedFlows.Ports)
+		buffer = s.DuplicatedFlows.append(buffer)
 	}
 	return buffer
 }
@@ -82,8 +82,8 @@ func ParseAccessStatus(value []byte) (AccessStatus, bool) {
 
 		HasBackupSites: value[0]&accessHasBackupSites != 0,
 	}
-	if status.SupportsPins = len(value) >= accessStatusSize+16; status.SupportsPins {
-		status.DuplicatedFlows = FlowFilter{binary.BigEndian.Uint64(value[accessStatusSize:]), binary.BigEndian.Uint64(value[accessStatusSize+8:])}
+	if status.SupportsPins = len(value) >= accessStatusSize+8; status.SupportsPins {
+		status.DuplicatedFlows = parseFlowFilter(value[accessStatusSize:])
 	}
 	return status, true
 }

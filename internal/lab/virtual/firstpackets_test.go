@@ -1,6 +1,9 @@
 package virtual
 
 import (
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
+	"vasterline.dev/vasterline/internal/udpio/memnet"
 )
 
 func TestFirstPacketsOfATenantWithBackupSitesSurviveAMember(t *testing.T) {
@@ -102,5 +106,92 @@ func TestOwnerThatReturnsBeyondASplitCausesNoOutage(t *testing.T) {
 		knownbug.ExpectFailure(b.t, "journal/bug-split-hides-backup-site.md", knownbug.Nondeterministic, func(t require.TestingT) {
 			assert.LessOrEqual(t, outage, 500*time.Millisecond)
 		})
+	})
+}
+
+func TestUnrelatedTwoCopyRuleDoublesNoShortFlow(t *testing.T) {
+	for name, rule := range map[string]*v1.Rule{
+		"ports":  {Protocol: "tcp", DestinationPorts: []string{fmt.Sprintf("%d-%d", flowPort, flowPort+100)}, Class: "trading"},
+		"prefix": {DestinationPrefixes: []string{"192.168.77.0/24"}, Class: "trading"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 47, popCount: 3}, func(b *backbone) {
+				b.putObjects(v1.NewObject(&v1.Policy{Name: "orders", Tenant: "first", Rules: []*v1.Rule{rule}}))
+				time.Sleep(stableTime)
+				var byteCount atomic.Int64
+				b.network.setObserver(func(datagram memnet.Datagram) {
+					if source, _, _ := b.network.topology.ParseAddress(datagram.Source.Addr().As4()); source.Kind == underlay.KindSite && source.Index == lhr {
+						byteCount.Add(int64(len(datagram.Data)))
+					}
+				})
+				flows := b.startShortFlows(trafficKind{0, 10 * time.Millisecond, 800})
+				b.assertNoLoss(observeFlows(flows, time.Second, func() {}))
+				assert.Less(b.t, int(byteCount.Load()), len(flows)*800*3/2)
+			})
+		})
+	}
+}
+
+func TestFirstPacketsUnderATwoCopyRuleForAPrefixLoseNothing(t *testing.T) {
+	t.Parallel()
+	var lostCount int
+	for _, provider := range []string{"a", "b", "c", "d"} {
+		runBackbone(t, backboneOptions{seed: 47, popCount: 3}, func(b *backbone) {
+			b.putObjects(v1.NewObject(&v1.Policy{Name: "orders", Tenant: "first", Rules: []*v1.Rule{{DestinationPrefixes: b.sites[iad].object.Prefixes, Class: "trading"}}}))
+			failProvider := func() { b.network.applyFault("{action: set_paths, down: true, providers: " + provider + "}") }
+			lostCount += countLostPackets(observeFlows(b.startShortFlows(portTrading), time.Second, failProvider))
+		})
+	}
+	knownbug.ExpectFailure(t, "journal/bug-two-copies-of-new-flows.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
+}
+
+// startLossyMemberFlows makes the access links of member 0 at lhr lossy, after it has started flows of kinds to and from its sites.
+func (b *backbone) startLossyMemberFlows(kinds ...trafficKind) {
+	b.assignSitePoPs([][]int{{iad}, {lhr}, {lhr}, {lhr}, {lhr}})
+	for site := 1; site < len(b.sites); site++ {
+		for _, kind := range kinds {
+			b.startFlow(kind, 0, site)
+			b.startFlow(kind, site, 0)
+		}
+	}
+	time.Sleep(time.Second)
+	lossy := b.members[lhr][0].endpoint
+	b.dropDatagrams(0.1, func(from, to underlay.Endpoint) bool {
+		return from == lossy && to.Kind == underlay.KindSite || from.Kind == underlay.KindSite && to == lossy
+	})
+	time.Sleep(10 * time.Second)
+}
+
+var lossyMemberOptions = backboneOptions{seed: 3034, popCount: 2, siteCount: 5, memberCounts: map[string]int{"lhr": 2}}
+
+func TestDrainedMemberRelievesNoLossySibling(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, lossyMemberOptions, func(b *backbone) {
+		b.startLossyMemberFlows(large)
+		b.setMemberDrained(b.members[lhr][1], true)
+		time.Sleep(stableTime)
+		var packetCount atomic.Int64
+		previous := b.network.observe
+		b.network.setObserver(func(datagram memnet.Datagram) {
+			source, _, _ := b.network.topology.ParseAddress(datagram.Source.Addr().As4())
+			if source == b.members[lhr][1].endpoint && len(datagram.Data) > 500 {
+				packetCount.Add(1)
+			}
+			previous(datagram)
+		})
+		time.Sleep(2 * time.Second)
+		assert.Less(b.t, packetCount.Load(), int64(50), "large datagrams from the drained member")
+	})
+}
+
+// Only the link with a call limits its rate to that of the site's line.
+func TestSiteWithACallLeavesAMemberWithLossyAccessLinks(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, lossyMemberOptions, func(b *backbone) {
+		b.startLossyMemberFlows(voice, large)
+		transfers := slices.DeleteFunc(slices.Clone(b.flows), func(f *flow) bool { return f.dscp == voice.dscp })
+		lostCount := countLostPackets(observeFlows(transfers, 5*time.Second, func() {}))
+		knownbug.ExpectFailure(b.t, "journal/bug-lossy-member-access.md", knownbug.Deterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
 	})
 }
