@@ -64,7 +64,7 @@ func TestCopyOfASoleVoterWaitsForLaterMembers(t *testing.T) {
 }
 
 func TestIsolatedCopyOfASoleVoterServesNoStaleRead(t *testing.T) {
-	runCluster(t, clusterOptions{replicaCount: 1}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{replicaCount: 1}, func(_ *testing.T, c *testCluster) {
 		c.restoreFirstReplica()
 		c.cutBothWays(1, 2, 3)
 		c.leaderships.Clear() // The copy does not know the later terms.
