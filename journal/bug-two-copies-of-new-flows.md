@@ -5,15 +5,19 @@
   members lost 13.
 - **Cause:** the edge duplicated a packet only after a hint for its flow. The ingress sent a second copy only if the epoch had a second route.
 - **Fix:** the PoP's status has a filter that covers the tenant's two-copy rules by DSCP or by port, and the edge duplicates a matching flow until it has a
-  hint. The PoP sends the status as soon as the filter changes. Without a second route, both copies take the first
+  hint. The PoP sends the status as soon as the filter changes. For other rules, the first hint covers all flows to that address for an hour. Without a second route, both copies take the first
   one if any of its later PoPs has several members.
-- **Failed attempt:** for rules without `dscp`, a hint that covered all flows to an address. The first round trip to each address had one copy.
+- **Failed attempt:** a filter that covered every rule, with ports modulo 64. An independent model tester showed that a rule for a prefix, or for 64 ports, then doubled all short
+  flows, and those lost 50 to 60% on a line at 70% load.
 - **Rejected:** sending the rules to the edge, which holds no policy.
-- **Cost:** a wrong guess doubles a flow on the access link for one round trip. A rule with neither `dscp` nor ports does that to every flow of the tenant, and each
-  port to about 1 in 32. A single route carries two-copy traffic twice.
-- **Tests:** `TestNewTwoCopyFlowsLoseNothing`, `TestTwoCopiesOnOneRouteSurviveAnEgressMember`, `TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing`.
+- **Cost:** a wrong guess doubles a flow on the access link for one round trip. A single route carries two-copy traffic twice.
+- **Tests:** `TestNewTwoCopyFlowsLoseNothing`, `TestTwoCopiesOnOneRouteSurviveAnEgressMember`, `TestFirstPacketsUnderATwoCopyRuleWithoutDSCPLoseNothing`,
+  `TestUnrelatedTwoCopyRuleDoublesNoShortFlow`.
 
 ## Open
+
+Under a rule that the filter does not cover, the first round trip to each address has one copy on the access link (`TestFirstPacketsUnderATwoCopyRuleForAPrefixLoseNothing`,
+marked as expected to fail).
 
 In a tenant with backup sites, the first round trip to an address passes one member of the source's PoP (`TestFirstPacketsOfATenantWithBackupSitesSurviveAMember`,
 marked as expected to fail). Two members that get the same packet may disagree on whether the owner is down, and neither knows that the other is alive. If each delivers
