@@ -7,15 +7,15 @@
 | A run was `valid` and failed when only the host had starved the nodes. | `valid` watched the emulator and the generator, which have priority. | The report of a failed run has a hint with over 5% steal time, or if other programs took over 10% of cores that were under 25% idle. It still fails, and stays `valid`. |
 | A correct history was "not linearizable". | The search timed out, because each subset of concurrent reads is a state. | Revisions fix the order of writes, and a read can always be taken as early as it is legal. So one pass finds an order, and the search only explains a failure. |
 | Packets of an old epoch were `mixed_epoch`. | A controller keeps two files of its log. | The lab keeps a link to each. |
-| Overload across a cut of the backbone counted as avoidable. | The exemption for overload was computed only for ports and uplinks. | It also covers the cuts that a maximum adjacency search finds. Every route of the flow crosses them, and their capacity is an upper bound. |
 
 **Cost.** The limits on starvation come from two earlier runs, at 1% and 14% steal, and are means over the run. A long run keeps all its epochs on disk and in memory.
 
-**Still open.** The first two need a further exemption, which could hide real failures, so they were not attempted.
+**Still open.** The first three need a further exemption, which could hide real failures. One for the cuts that a maximum adjacency search finds worked, and was removed for that reason.
 
+- Overload across a cut of the backbone counts as avoidable.
 - A change binds a PoP as a whole, also a member that it cannot reach.
 - The wait for a site's new key counts as an outage if the controller fails meanwhile.
 - One lost packet of under 100 exceeds the 1% limit. That is the rule as documented.
 - Losses are dated by expected arrival, so after a collapse `bench/starvation` can print over 100% for a window.
 
-**Tests.** `TestFailureOnAStarvedHostIsValidAndHasAHint`, `TestManyConcurrentReadsNeedNoSearch`, `TestEpochsOutlastTheRotationOfTheirLog` and `TestOverloadAcrossACutIsUnavoidable`.
+**Tests.** `TestFailureOnAStarvedHostIsValidAndHasAHint`, `TestManyConcurrentReadsNeedNoSearch` and `TestEpochsOutlastTheRotationOfTheirLog`. `TestOverloadAcrossACutIsUnavoidable` is expected to fail.

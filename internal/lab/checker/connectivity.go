@@ -83,7 +83,7 @@ func (c *checker) computeCondition(phase *phase, flow *flow, receiver int, bindi
 	}
 	isHeadless := func(pop int) bool { return phase.pops[pop].isHeadless() }
 	return flowCondition{
-		leastLoss:  max(condition.leastLoss, phase.cutOverloads[flow], phase.computePoPOverload(flow, receiver, ingresses, egresses), phase.computeUplinkOverload(flow, receiver)),
+		leastLoss:  max(condition.leastLoss, phase.computePoPOverload(flow, receiver, ingresses, egresses), phase.computeUplinkOverload(flow, receiver)),
 		isHeadless: slices.ContainsFunc(ingresses, isHeadless) || slices.ContainsFunc(egresses, isHeadless),
 	}
 }

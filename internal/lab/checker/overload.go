@@ -41,15 +41,12 @@ func (d demand) computeLoss(flow *flow) float64 {
 
 func (c *checker) setDemands(current *phase) {
 	current.demandsMbps, current.siteDemandsMbps = make([][2]demand, len(current.pops)), [2]map[int]demand{{}, {}}
-	var backboneFlows []backboneFlow
 	for _, flow := range c.flows {
 		change, _, isAllowed := flow.findChanges(current.Start)
 		if flow.Class == scenario.ClassBulk || !isAllowed || !flow.isSending(current.Start/2+current.End/2) {
 			continue
 		}
-		ingresses, egresses := c.findSitePoPs(flow.Source, current.Start), c.findSitePoPs(change.receiver, current.Start)
-		backboneFlows = append(backboneFlows, backboneFlow{flow, ingresses, egresses})
-		pops := [2]int{ingresses[0], egresses[0]}
+		pops := [2]int{c.findSitePoPs(flow.Source, current.Start)[0], c.findSitePoPs(change.receiver, current.Start)[0]}
 		for direction, site := range [2]int{outbound: flow.Source, inbound: change.receiver} {
 			if total := &current.demandsMbps[pops[direction]][direction]; pops[outbound] != pops[inbound] {
 				*total = total.addFlow(flow, flow.computeWireMbps(2))
@@ -61,7 +58,6 @@ func (c *checker) setDemands(current *phase) {
 			}
 		}
 	}
-	current.cutOverloads = current.computeCutOverloads(backboneFlows)
 	for pop := range current.pops {
 		for provider := range c.Network.Providers {
 			for direction, pathsMbps := range current.sumPathCapacities(pop, provider) {

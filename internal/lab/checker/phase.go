@@ -37,8 +37,6 @@ type phase struct {
 	demandsMbps [][2]demand
 	// siteDemandsMbps holds the same for the sites whose working uplinks all have a capacity.
 	siteDemandsMbps [2]map[int]demand
-	// cutOverloads holds the part of each flow that exceeds the capacity between two groups of PoPs.
-	cutOverloads map[*flow]float64
 }
 
 // computeLoss returns the fraction of datagrams that a link drops or corrupts.
