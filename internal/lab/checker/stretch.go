@@ -110,7 +110,7 @@ func selectFasterCopy(first, second []comparison) (selected []comparison) {
 		}
 	}
 	for _, pair := range pairs {
-		hasOtherPair := func(c comparison) bool { return c.getPoPPair() != pair && slices.Contains(pairs, c.getPoPPair()) }
+		hasOtherPair := func(c comparison) bool { return c.getPoPPair() != pair && len(pairs) > 1 }
 		faster, other := slices.DeleteFunc(slices.Clone(first), hasOtherPair), slices.DeleteFunc(slices.Clone(second), hasOtherPair)
 		if len(other) > 0 && slices.MaxFunc(other, compareStretch).taken.delay < slices.MaxFunc(faster, compareStretch).taken.delay {
 			faster = other

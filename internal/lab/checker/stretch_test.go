@@ -247,3 +247,12 @@ func TestOnlyAHopAfterTheEventMayChangeItsProvider(t *testing.T) {
 		f.checkRun(t, test.expectedFailures...)
 	}
 }
+
+func TestSecondCopyBetweenOtherPoPsHidesNoEarlierStretch(t *testing.T) {
+	newComparison := func(ingress, egress int, takenMs, bestMs int) (result comparison) {
+		result.taken.path, result.taken.delay, result.best.delay = newPath(0, ingress, egress), time.Duration(takenMs)*time.Millisecond, time.Duration(bestMs)*time.Millisecond
+		return result
+	}
+	first := []comparison{newComparison(1, 2, 80, 70), newComparison(0, 2, 50, 50)}
+	assert.Equal(t, first, selectFasterCopy(first, []comparison{newComparison(0, 2, 90, 50), newComparison(0, 3, 60, 60)}))
+}
