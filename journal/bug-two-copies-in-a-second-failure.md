@@ -14,4 +14,4 @@
 
 **Open.** The copies share a provider if the other copy's route uses all that are left, or if both take backups. So flapping providers can still cost packets.
 
-**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers.
+**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers, and for the open case `TestTwoCopiesLoseNothingWhileProvidersFlap`.

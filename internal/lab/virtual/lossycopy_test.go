@@ -1,0 +1,65 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/udpio/memnet"
+	"vasterline.dev/vasterline/internal/wire"
+)
+
+// Provider a is the faster of the two that are left.
+func TestFasterCopyLeavesALossyProviderOfTwo(t *testing.T) {
+	t.Parallel()
+	faults := []string{"{action: set_paths, providers: [c, d], down: true}", "{action: set_paths, providers: b, from: iad, add_delay_ms: 20}"}
+	runBackbone(t, backboneOptions{seed: 69, popCount: 2, initialFaults: faults}, func(b *backbone) {
+		flows := []*flow{b.startFlow(trading, iad, lhr)}
+		b.network.applyFault("{action: set_paths, providers: a, from: iad, loss_percent: 10}")
+		time.Sleep(stableTime + time.Second)
+		lossyCount := 0
+		b.network.setObserver(func(datagram memnet.Datagram) {
+			_, provider, _ := b.network.topology.ParseAddress(datagram.Destination.Addr().As4())
+			_, body, ok := wire.ParseHeader(datagram.Data)
+			for ok && len(body) > 0 && provider == 0 {
+				var recordType wire.RecordType
+				var value []byte
+				recordType, value, body, ok = wire.ParseRecord(body)
+				if header, _, isRouted := wire.FindRouteHeader(recordType, value); isRouted && header.Kind() == wire.PayloadPacket {
+					lossyCount++
+				}
+			}
+		})
+		b.assertNoLoss(observeFlows(flows, 2*time.Second, func() {}))
+		b.network.setObserver(nil)
+		knownbug.ExpectFailure(b.t, "journal/bug-small-backbone-verdicts.md", knownbug.Nondeterministic, func(t require.TestingT) {
+			assert.Zero(t, lossyCount)
+		})
+	})
+}
+
+// Each provider fails while the previous one is still down.
+func TestTwoCopiesLoseNothingWhileProvidersFlap(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 2, popCount: 5}, func(b *backbone) {
+		flows := b.startMesh(trading)
+		b.isHeadless.Store(true)
+		outcomes := observeFlows(flows, time.Second, func() {
+			repairPrevious := func() {}
+			for _, provider := range "abcdabcd" {
+				repair := b.network.applyFault("{action: set_paths, down: true, providers: " + string(provider) + "}")
+				time.Sleep(500 * time.Millisecond)
+				repairPrevious()
+				repairPrevious = repair
+				time.Sleep(500 * time.Millisecond)
+			}
+		})
+		b.assertMaxGap(outcomes, recoveryLimit)
+		knownbug.ExpectFailure(b.t, "journal/bug-two-copies-in-a-second-failure.md", knownbug.Nondeterministic, func(t require.TestingT) {
+			assert.Zero(t, countLostPackets(outcomes))
+		})
+	})
+}
