@@ -22,9 +22,9 @@ its backup's revision for the PoPs that connect late. A forced restore revokes n
 An independent model tester of the operator's tools restored an old backup, enrolled a WireGuard router again, revoked it, and restored a newer backup. The router's key worked: it is the only
 kind of key that survives an enrollment, and the revocation had hit its second node ID.
 
-**Fix.** If the PoPs prove the revocation of any node that the backup does not know, the restore also revokes each of the backup's routers whose key they lack. A list of revoked keys would grow without bound.
+**Fix.** If the PoPs prove the revocation of a node that joined after another restore, the restore also revokes each of the backup's routers whose key they lack. A list of revoked keys would grow without bound.
 
-**Cost.** Such a second restore can revoke a valid router that the first had dropped. The audit log names it, and `site wireguard --public-key` enrolls it again.
+**Cost.** Such a second restore can [revoke a valid router](bug-second-restore-revokes-valid-router.md) that the first had dropped. The audit log names it, and `site wireguard --public-key` enrolls it again.
 
 **Open.** A backup does not mark the routers that version 0.2.0 enrolled, until that command is repeated for them (`TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked`). They look like
 edges, and the same rule for all sites would make valid edges join again.

@@ -23,6 +23,10 @@ const restoreActor = "(restore)"
 // maxLineageRanges keeps a lineage within revision.MaxLineageBytes. The other untracked ranges are sent beside it.
 const maxLineageRanges = 4
 
+// maxJoinsAfterBackup is how many node IDs after a backup's last one count as its own history's. The generation
+// would not tell: a restore on another host can select the same one, and differs only in its random offset.
+const maxJoinsAfterBackup = 1 << 12
+
 // PrepareRestore returns the state with which a backup's state s starts a cluster. Any token may have been
 // deleted or used since the backup, so it has none, nor the results with which a join could be repeated.
 // Any node may have been revoked, so unless isForced it is pending until a FinishRestore command.
@@ -99,7 +103,7 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 			request.RevokedNodeIds = append(request.RevokedNodeIds, id)
 		}
 	}
-	if len(request.RevokedNodeIdBounds) > 0 && !s.lastRestore.GetIsForced() {
+	if s.hasIDFromAnotherRestore(request.RevokedNodeIdBounds) && !s.lastRestore.GetIsForced() {
 		request.RevokedNodeIds = append(request.RevokedNodeIds, s.listRoutersMissingFrom(heldKeys)...)
 	}
 	request.RevokedNodeIds = slices.Compact(slices.Sorted(slices.Values(request.RevokedNodeIds)))
@@ -119,8 +123,15 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 	return request
 }
 
+// hasIDFromAnotherRestore reports whether ids has a node ID that the backup's own history did not assign later.
+// Only a history that has dropped a router can enroll it again without revoking the ID in the backup.
+func (s *State) hasIDFromAnotherRestore(ids idSet) bool {
+	lastID := s.lastRestore.GetBackup().GetLastNodeId()
+	return len(ids.subtractSet(newIDRange(lastID, lastID+maxJoinsAfterBackup))) > 0
+}
+
 // listRoutersMissingFrom returns the backup's WireGuard routers whose keys are not among heldKeys. A router keeps its key
-// when it is enrolled again, so any revoked node that the backup does not know may have been one of them.
+// when it is enrolled again, so any revoked node from another restore may have been one of them.
 func (s *State) listRoutersMissingFrom(heldKeys map[uint64][]byte) (nodeIDs []uint64) {
 	isHeld := map[string]bool{}
 	for _, key := range heldKeys {

@@ -132,6 +132,38 @@ func TestRouterThatWasEnrolledAgainAndRevokedStaysRevoked(t *testing.T) {
 	}
 }
 
+func TestRevocationOfAnotherNodeLeavesADroppedRouterValid(t *testing.T) {
+	for _, isBetweenRestores := range []bool{false, true} {
+		c := newTestClient(t)
+		enrollAndRevokePoP := func() {
+			c.enrollNode("pop", "lhr", 2)
+			c.mustApply(`operations {set_identity {object {kind: "pop" name: "lhr"}}}`)
+		}
+		c.enrollNode("pop", "iad", 1)
+		older := c.machine.State()
+		c.mustApply(fmt.Sprintf(`operations {set_identity {object {kind: "site" name: "acme-1"} public_key: %q is_wireguard_router: true}}`, strings.Repeat("a", 32)))
+		newer := c.machine.State()
+		enrollAndRevokePoP()
+		held := c.machine.State()
+		c.restoreBackup(older, 1, false)
+		c.adoptRevocations(held)
+		if isBetweenRestores {
+			enrollAndRevokePoP()
+		}
+		held = c.machine.State()
+		c.restoreBackup(newer, 2, false)
+		c.adoptRevocations(held)
+		requireKey := func(t require.TestingT) {
+			require.NotNil(t, c.machine.State().FindObject("site", "acme-1").GetIdentity())
+		}
+		if isBetweenRestores {
+			knownbug.ExpectFailure(t, "journal/bug-second-restore-revokes-valid-router.md", knownbug.Deterministic, requireKey)
+		} else {
+			requireKey(t)
+		}
+	}
+}
+
 // Version 0.2.0 enrolls a router without is_wireguard_router.
 func TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked(t *testing.T) {
 	c := newTestClient(t)
