@@ -9,8 +9,7 @@
 | After `cp -a` over the existing directories, a deleted token worked | A copy was recognized by its inode, which `cp` keeps when it overwrites |
 
 **Fix.** A replica with a copied marker is now `recovering`, so no peer counts it. It waits for intact voters of which every majority
-includes one, and then votes only for a log as complete as theirs. If too many are copies for that, they wait for every voter, for the
-PoPs, and 7 s for members that they do not know of.
+includes one, and then votes only for a log as complete as theirs.
 
 | Ways to see a marker overwritten in place | Result |
 | --- | --- |
@@ -31,8 +30,20 @@ A copy from when its replica was the only voter served if no later member and no
 that had grown since. They have exactly the inputs of replicas whose files were moved, and later members can write nothing into a copy that was made before them.
 Only the operator can tell the two cases apart.
 
-**Fix.** Copies need at least one intact voter. `controller confirm-files` makes a stopped replica intact. The log and each refusal name the command.
+**Fix.** Copies never confirm each other. `controller confirm-files` makes a stopped replica intact. The log and each refusal name the command.
 
 **Cost.** A cluster of one that is moved to another disk or host, or one whose replicas are all moved at once, refuses requests until that command. PoPs keep forwarding.
 
 **Tests.** `TestIsolatedCopyOfASoleVoterServesNoStaleRead`, `TestIsolatedCopiesOfAllFormerVotersServeNoStaleRead` and `TestMovedSoleReplicaServesAfterItsFilesAreConfirmed`.
+
+## Copies beside an outdated voter
+
+An independent model tester of that fix stopped one of three replicas, grew the cluster to five, and restored the other two from earlier copies. The three served a stale read and accepted a write.
+
+**Cause.** One intact voter sufficed if all the voters that it knew were reachable. It had missed the change of members too.
+
+**Fix.** A file copy always needs an intact voter of every majority.
+
+**Cost.** If over half of the voters are moved at once, enough of them need `controller confirm-files` that half are intact. Two of three replicas that come from file backups need a restore from the third.
+
+**Tests.** `TestCopiesBesideAnOutdatedVoterServeNoStaleRead`. `TestClusterServesAfterAllFilesWereMoved` now requires refusals until half of the replicas are confirmed.

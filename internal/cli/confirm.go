@@ -16,9 +16,9 @@ func newControllerConfirmFilesCommand() *cobra.Command {
 		Long: `Confirm that the moved files of this host's stopped replica are its newest.
 
 Moved files look like an old copy, so their replica waits for intact ones. Run this
-if none is left, as in a cluster of one. Never confirm files that the replica has
-changed since they were copied: it would serve stale reads and lose writes.
-Restore those with "backup --offline --salvage" and "restore".`,
+on each moved replica if over half were moved, as in a cluster of one. Never confirm
+files that the replica has changed since they were copied: it would serve stale reads
+and lose writes. Restore those with "backup --offline --salvage" and "restore".`,
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command, "controller")

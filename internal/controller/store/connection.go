@@ -47,6 +47,8 @@ type hello struct {
 	clock      clockSample
 	// PeerUnixTimesNs has the sender's estimates of the other members' clocks at that moment, by ID.
 	PeerUnixTimesNs map[uint64]int64 `json:"peer_unix_times_ns,omitempty"`
+	// PeerAddresses has the addresses that other members have announced to the sender but not yet registered, by ID.
+	PeerAddresses map[uint64][]string `json:"peer_addresses,omitempty"`
 	// ExpectsBootID is false from version 0.2.0, which takes any reply for a failure.
 	ExpectsBootID bool `json:"expects_boot_id,omitempty"`
 }
@@ -56,6 +58,7 @@ func (s *Store) storeHello(members membership) {
 		BootID: s.bootID, generationID: s.marker.generationID, Membership: members, Software: s.options.Software,
 		IsUnconfirmedCopy: s.isUnconfirmedCopy(), Addresses: s.options.Addresses, ProbeReport: s.probeReport, ExpectsBootID: true,
 		PoPContact: s.popContact, clock: clockSample{s.readWallClock().UnixNano(), time.Now()},
+		PeerAddresses: s.mapUnregisteredAddresses(members),
 	})
 }
 

@@ -58,6 +58,8 @@ type marker struct {
 	SequenceFileID string `json:"sequence_file_id,omitempty"`
 	// Addresses are those of the replica's last start.
 	Addresses []string `json:"addresses,omitempty"`
+	// HasNewAddresses is set from a start that kept none of them, until the replica is verified or confirmed.
+	HasNewAddresses bool `json:"has_new_addresses,omitempty"`
 }
 
 // setAddresses turns the marker into a copy if the replica keeps none of its addresses. A clone of its volume
@@ -65,7 +67,7 @@ type marker struct {
 func (m *marker) setAddresses(addresses []string) {
 	isKept := func(address string) bool { return slices.Contains(addresses, address) }
 	if len(m.Peers) > 0 && len(m.Addresses) > 0 && !slices.ContainsFunc(m.Addresses, isKept) {
-		m.FileID = overwrittenFileID
+		m.HasNewAddresses = true
 	}
 	m.Addresses = addresses
 }

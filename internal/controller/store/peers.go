@@ -29,7 +29,7 @@ type peer struct {
 	bootTime, copyTime time.Time
 	processes          []process
 
-	// The next three fields are from the latest hello.
+	// The next three fields are from the latest hello. While the peer is unreachable, addresses can be from another peer's.
 	isUnconfirmedCopy bool
 	addresses         []string
 	probeReport       probeReport
@@ -191,6 +191,7 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 	if p.recordProcess(received); p.isRefused(received.BootID) {
 		return
 	}
+	hasAddressChange := !slices.Equal(p.addresses, received.Addresses)
 	p.addresses, p.probeReport = received.Addresses, received.ProbeReport
 	if p.bootID == 0 && p.addresses != nil && !slices.Equal(p.addresses, p.member.Addresses) {
 		s.restartSenders(p)
@@ -201,6 +202,32 @@ func (s *Store) receiveHello(id uint64, received *hello) {
 		p.bootTime = time.Now()
 	}
 	p.bootID, p.software, p.isUnconfirmedCopy = received.BootID, received.Software, received.IsUnconfirmedCopy
+	if hasAddressChange && !slices.Equal(p.addresses, p.member.Addresses) {
+		s.storeHello(s.getMembership())
+	}
+	s.adoptPeerAddresses(received)
+}
+
+// mapUnregisteredAddresses returns hello.PeerAddresses.
+func (s *Store) mapUnregisteredAddresses(members membership) map[uint64][]string {
+	addresses := map[uint64][]string{}
+	for _, member := range members.Members {
+		if p := s.peers[member.ID]; p != nil && p.bootID != 0 && p.addresses != nil && !slices.Equal(p.addresses, member.Addresses) {
+			addresses[member.ID] = p.addresses
+		}
+	}
+	return addresses
+}
+
+// adoptPeerAddresses connects replicas that have changed their addresses at once. Each has only the others' old ones,
+// and none can register its own before it has heard from every voter.
+func (s *Store) adoptPeerAddresses(received *hello) {
+	for id, addresses := range received.PeerAddresses {
+		if p := s.peers[id]; p != nil && s.isMarkerCopied() && !p.isReachable() && !slices.Equal(p.addresses, addresses) {
+			p.addresses = addresses
+			s.restartSenders(p)
+		}
+	}
 }
 
 func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {

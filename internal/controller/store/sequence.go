@@ -10,7 +10,7 @@ import (
 
 const (
 	sequenceFilePrefix = "raft.sequence."
-	// overwrittenFileID is the FileID of a marker that is a copy in its original file. It matches no file.
+	// overwrittenFileID is the FileID of a marker that was overwritten in place. It matches no file.
 	overwrittenFileID = "overwritten"
 )
 

@@ -6,13 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// unknownMemberTimeout is how long copies wait for members that joined after they were made. Such a member needs
+// unknownMemberTimeout is how long a possible clone waits for members that joined after it was made. Such a member needs
 // up to 3 s to drop its connection to the previous process, dialTimeout for one failed dial, and three round trips.
 const unknownMemberTimeout = 7 * time.Second
 
 // unconfirmedCopyMessage is for the log and for refusals.
 const unconfirmedCopyMessage = "this replica's files are a copy or all its addresses are new, and the other replicas have not confirmed that it is current; " +
-	"if the files of every replica were moved, and are not from a backup, stop one and run `vasterline controller confirm-files` on its host"
+	"if this lasts, and the files were moved and are not from a backup, stop the replica and run `vasterline controller confirm-files` on its host"
 
 // verification decides when a replica votes after a start. Its marker may have been rolled back unnoticed, or be
 // a copy, which is either current (the files were moved) or old (they were restored).
@@ -24,7 +24,12 @@ type verification struct {
 	copyFloor position
 }
 
-func (d *disk) isCopy(m marker) bool { return m.FileID != "" && m.FileID != d.markerFileID }
+func (d *disk) isFileCopy(m marker) bool { return m.FileID != "" && m.FileID != d.markerFileID }
+
+func (d *disk) isCopy(m marker) bool { return d.isFileCopy(m) || m.HasNewAddresses }
+
+// confirmMarker makes m count as the original.
+func (d *disk) confirmMarker(m *marker) { m.FileID, m.HasNewAddresses = d.markerFileID, false }
 
 func (s *Store) isMarkerCopied() bool { return s.disk.isCopy(s.marker) }
 
@@ -51,8 +56,9 @@ func (s *Store) verifyStart() {
 	case s.canVerifyCopy():
 		s.isVerified, s.copyFloor = true, s.adoptHighestTerm()
 	}
-	if s.isVerified && s.marker.FileID != s.disk.markerFileID && s.position.compareLog(s.copyFloor) >= 0 {
-		s.marker.FileID, s.nextBatch.isMarkerDirty = s.disk.markerFileID, true
+	if s.isVerified && (s.marker.FileID == "" || s.isMarkerCopied()) && s.position.compareLog(s.copyFloor) >= 0 {
+		s.disk.confirmMarker(&s.marker)
+		s.nextBatch.isMarkerDirty = true
 	}
 	if s.hello.Load().IsUnconfirmedCopy != s.isUnconfirmedCopy() {
 		s.storeHello(s.getMembership())
@@ -64,8 +70,9 @@ func (s *Store) canVerifyCopy() bool {
 	if s.hasIntactPeerInEveryMajority() {
 		return s.hasAllVoters((*peer).wasContacted) || s.hasAskedPoPs()
 	}
-	// Copies cannot vouch for each other, nor for their list of members. If every voter is one, only ConfirmFiles helps.
-	return s.countVotingPeers((*peer).isIntact) > 0 && s.hasAllVoters((*peer).mayBeIntact) &&
+	// Fewer intact voters may all have missed a change of the members, so only ConfirmFiles helps a file copy.
+	// For new addresses it suffices that every voter has dialed this process, because each then refuses the original.
+	return !s.disk.isFileCopy(s.marker) && s.hasAllVoters((*peer).mayBeIntact) &&
 		s.hasAskedPoPs() && time.Since(s.startTime) >= unknownMemberTimeout
 }
 
@@ -80,6 +87,6 @@ func ConfirmFiles(directories Directories, addresses []string) (wasCopy bool, _ 
 	if stored.setAddresses(addresses); !d.isCopy(stored) {
 		return false, nil
 	}
-	stored.FileID = d.markerFileID
+	d.confirmMarker(&stored)
 	return true, d.storeMarker(stored)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,6 +96,26 @@ func TestIsolatedCopiesOfAllFormerVotersServeNoStaleRead(t *testing.T) {
 		c.startReplicas(1, 2)
 		c.requireRefusals(1, 2)
 		c.healPartitions()
+		c.requireValues([]uint64{1, 2, 3, 4, 5}, "a")
+	})
+}
+
+func TestCopiesBesideAnOutdatedVoterServeNoStaleRead(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(_ *testing.T, c *testCluster) {
+		c.waitForLeader()
+		c.killReplicas(c.ids...)
+		restoreFiles := c.archiveReplicas(2, 3)
+		c.startReplicas(2, 3)
+		c.waitForLeader(2, 3)
+		c.joinReplica(2, 4)
+		c.joinReplica(2, 5)
+		c.writeValues(4, "a")
+		c.killReplicas(2, 3, 4, 5)
+		restoreFiles()
+		c.leaderships.Clear()
+		c.startReplicas(c.ids...)
+		c.requireRefusals(c.ids...)
+		c.startReplicas(4, 5)
 		c.requireValues([]uint64{1, 2, 3, 4, 5}, "a")
 	})
 }
@@ -230,6 +251,40 @@ func TestReplicaAtNewAddressesNeedsAConfirmationWhileAPeerIsDown(t *testing.T) {
 	})
 }
 
+// restartAtAddress restarts replicas at once, each with an address that begins with prefix.
+func (c *testCluster) restartAtAddress(prefix string, ids ...uint64) {
+	c.killReplicas(ids...)
+	for _, id := range ids {
+		c.addresses.Store(id, []string{fmt.Sprint(prefix, id)})
+	}
+	c.startReplicas(ids...)
+}
+
+func TestAllReplicasButOneChangeTheirAddressesAtOnce(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(_ *testing.T, c *testCluster) {
+			c.restartAtAddress("address-", c.ids...)
+			c.waitForLeader()
+			c.writeValues(1, "a")
+			c.restartAtAddress("new-address-", c.ids[1:]...)
+			c.requireValues(c.ids, "a")
+		})
+	}
+}
+
+func TestSoleReplicaThatHadAPeerChangesItsAddress(t *testing.T) {
+	runCluster(t, clusterOptions{replicaCount: 2}, func(t *testing.T, c *testCluster) {
+		c.restartAtAddress("address-", c.ids...)
+		c.waitForLeader()
+		require.NoError(t, c.getReplica(1).RemoveMember(t.Context(), 2))
+		c.killReplicas(2)
+		c.waitForLeader(1)
+		c.writeValues(1, "a")
+		c.restartAtAddress("new-address-", 1)
+		c.requireValues([]uint64{1}, "a")
+	})
+}
+
 func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 	for replicaCount := 1; replicaCount <= 5; replicaCount++ {
 		runCluster(t, clusterOptions{replicaCount: replicaCount}, func(t *testing.T, c *testCluster) {
@@ -240,15 +295,17 @@ func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 			c.killReplicas(leader)
 			c.archiveReplicas(c.ids...)()
 			c.startReplicas(c.ids...)
-			c.requireRefusals(c.ids...)
-			confirmed := append(followers, leader)[0] // The one with the longest log need not be confirmed.
-			c.killReplicas(confirmed)
-			for _, expected := range []bool{true, false} {
-				wasCopy, err := ConfirmFiles(c.getDirectories(confirmed), nil)
-				require.NoError(t, err)
-				require.Equal(t, expected, wasCopy)
+			// The one with the longest log need not be confirmed.
+			for _, confirmed := range append(followers, leader)[:(replicaCount+1)/2] {
+				c.requireRefusals(c.ids...)
+				c.killReplicas(confirmed)
+				for _, expected := range []bool{true, false} {
+					wasCopy, err := ConfirmFiles(c.getDirectories(confirmed), nil)
+					require.NoError(t, err)
+					require.Equal(t, expected, wasCopy)
+				}
+				c.startReplicas(confirmed)
 			}
-			c.startReplicas(confirmed)
 			c.requireValues(c.ids, "a", "b")
 
 			c.killReplicas(c.ids...) // The markers are no longer copies.
