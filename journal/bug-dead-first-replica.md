@@ -16,3 +16,11 @@
 - **Fix:** every 0.8 s without a response, the client dials its address again. If that gets no answer in 500 ms and another address does, it repeats the call there.
 - **Cost:** one TCP connection per 0.8 s of a slow call. The interval doubles with the timeout, so that a large request on a full link completes.
 - **Test:** `TestCallLeavesAConnectedHostThatGoesSilent`.
+
+## A slow uplink looked like a silent host
+
+- **Found by:** an independent model tester of that fix, which caused it.
+- **Symptom:** a batch that takes 3.6 s on an uplink of 1 Mbit/s with a queue of 1 s took 7.1 s.
+- **Cause:** the probe timed out behind the request's own bytes, and the later dials to other replicas passed the drained queue.
+- **Fix:** the probe continues during those dials, and its answer cancels them.
+- **Test:** `TestQueueOnTheClientsLinkAbandonsNoHost`.

@@ -41,17 +41,28 @@ var errSilentHost = errors.New("the replica's host has stopped answering")
 // has lost power resets no connection, and the attempt's timeout is longer than an election.
 func (p *endpointPool) watchEndpoint(ctx context.Context, failoverCount uint64, interval time.Duration, abandon context.CancelCauseFunc) {
 	for ; len(p.addresses) > 1 && ctx.Err() == nil; _ = ctxtime.Sleep(ctx, interval) {
-		dialContext, cancel := context.WithTimeout(ctx, dialRaceDelay)
-		err := p.probeEndpoint(dialContext, "tcp", failoverCount)
-		cancel()
-		if err == nil {
-			continue
-		}
-		if next, found := p.findAcceptingEndpoint(ctx, "tcp", failoverCount); found && ctx.Err() == nil {
+		if next, found := p.findReplacement(ctx, failoverCount); found {
 			p.failoverCount.CompareAndSwap(failoverCount, next)
 			abandon(errSilentHost)
 		}
 	}
+}
+
+// findReplacement returns an endpoint that accepts a later dial while one to failoverCount's is still unanswered.
+// The dials overlap because a queue on the client's own link delays both, and may drain between them.
+func (p *endpointPool) findReplacement(ctx context.Context, failoverCount uint64) (next uint64, found bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		if p.probeEndpoint(ctx, "tcp", failoverCount) == nil {
+			cancel()
+		}
+	}()
+	if ctxtime.Sleep(ctx, dialRaceDelay) != nil {
+		return 0, false
+	}
+	next, found = p.findAcceptingEndpoint(ctx, "tcp", failoverCount)
+	return next, found && ctx.Err() == nil
 }
 
 func (p *endpointPool) probeEndpoint(ctx context.Context, network string, failoverCount uint64) error {

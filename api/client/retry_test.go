@@ -105,6 +105,24 @@ func TestCallLeavesAConnectedHostThatGoesSilent(t *testing.T) {
 	assert.Less(t, time.Since(start), firstAttemptTimeout)
 }
 
+func TestQueueOnTheClientsLinkAbandonsNoHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		drainTime := time.Now().Add(dialRaceDelay * 3 / 2)
+		pool := &endpointPool{addresses: []string{"current", "other"}}
+		pool.dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			delay := time.Until(drainTime)
+			if address == "other" {
+				delay += time.Millisecond // The queue keeps the order.
+			}
+			conn, _ := net.Pipe()
+			return conn, ctxtime.Sleep(ctx, delay)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), firstAttemptTimeout)
+		defer cancel()
+		pool.watchEndpoint(ctx, 0, time.Second, func(cause error) { assert.NoError(t, cause) })
+	})
+}
+
 func TestSlowRefusalsEndAsARefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		call := (&endpointPool{addresses: []string{"replica"}}).wrapWithRetries(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
