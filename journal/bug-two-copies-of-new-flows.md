@@ -5,7 +5,7 @@
   members lost 13.
 - **Cause:** the edge duplicated a packet only after a hint for its flow. The ingress sent a second copy only if the epoch had a second route.
 - **Fix:** the PoP's status has a filter that covers the tenant's two-copy rules by DSCP or by port, and the edge duplicates a matching flow until it has a
-  hint. The PoP sends the status as soon as the filter changes. For other rules, the first hint covers all flows to that address for an hour. Without a second route, both copies take the first
+  hint. The PoP sends the status as soon as the filter changes. For other rules, the first hint covers all flows to that address and port for an hour. A hint for the whole address cost unrelated short flows 11% on a busy line. Without a second route, both copies take the first
   one if any of its later PoPs has several members.
 - **Failed attempt:** a filter that covered every rule, with ports modulo 64. An independent model tester showed that a rule for a prefix, or for 64 ports, then doubled all short
   flows, and those lost 50 to 60% on a line at 70% load.
@@ -16,7 +16,7 @@
 
 ## Open
 
-Under a rule that the filter does not cover, the first round trip to each address has one copy on the access link (`TestFirstPacketsUnderATwoCopyRuleForAPrefixLoseNothing`,
+Under a rule that the filter does not cover, the first round trip to each address and port has one copy on the access link (`TestFirstPacketsUnderATwoCopyRuleForAPrefixLoseNothing`,
 marked as expected to fail).
 
 In a tenant with backup sites, the first round trip to an address passes one member of the source's PoP (`TestFirstPacketsOfATenantWithBackupSitesSurviveAMember`,

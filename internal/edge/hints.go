@@ -30,6 +30,14 @@ type treatmentTable struct {
 	mutex         sync.RWMutex
 	byFlow        map[wire.HintedFlow]cachedHint
 	byDestination map[wire.HintedDestination]destinationHint
+	// duplicatedUntil is by port, because doubling all short flows to an address can overload a line.
+	duplicatedUntil map[hintedPort]time.Duration
+}
+
+type hintedPort struct {
+	wire.HintedDestination
+	protocol uint8
+	port     uint16
 }
 
 type cachedHint struct {
@@ -39,8 +47,8 @@ type cachedHint struct {
 }
 
 type destinationHint struct {
-	pin                                   wire.Pin
-	pinnedAt, renewalAge, duplicatedUntil time.Duration
+	pin                  wire.Pin
+	pinnedAt, renewalAge time.Duration
 }
 
 // pinState is what the edge knows of the destination site of one packet.
@@ -57,7 +65,7 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 		destination = t.byDestination[wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}]
 	}
 	hint, isKnown := t.byFlow[wire.HintedFlow{FlowLabel: flow.Label(site), DSCP: flow.DSCP}]
-	if !isKnown && (now < destination.duplicatedUntil || t.matchesDuplicatedFlows(flow)) {
+	if !isKnown && (t.hasDuplicatedPort(now, flow) || t.matchesDuplicatedFlows(flow)) {
 		hint.treatment = wire.TreatmentDuplicated
 	}
 	age := now - destination.pinnedAt
@@ -66,6 +74,11 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 	}
 	state.isRecent, state.isReliable = age < destination.renewalAge, age < 2*destination.renewalAge || !t.hasBackupSites.Load()
 	return hint, state
+}
+
+func (t *treatmentTable) hasDuplicatedPort(now time.Duration, flow *ippacket.Flow) bool {
+	return len(t.duplicatedUntil) > 0 &&
+		now < t.duplicatedUntil[hintedPort{wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}, flow.Protocol, flow.DestinationPort}]
 }
 
 func (t *treatmentTable) matchesDuplicatedFlows(flow *ippacket.Flow) bool {
@@ -95,9 +108,12 @@ func (t *treatmentTable) applyDestinationHint(now time.Duration, hint wire.Desti
 		}
 	}
 	if hint.IsDuplicated {
-		entry.duplicatedUntil = now + duplicationLifetime
+		if t.duplicatedUntil == nil || len(t.duplicatedUntil) >= maxHintCount {
+			t.duplicatedUntil = map[hintedPort]time.Duration{}
+		}
+		t.duplicatedUntil[hintedPort{hint.HintedDestination, hint.Protocol, hint.Port}] = now + duplicationLifetime
 	}
-	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && now >= entry.duplicatedUntil && !t.hasBackupSites.Load() {
+	if t.byDestination[hint.HintedDestination] = entry; entry.pin == 0 && !t.hasBackupSites.Load() {
 		delete(t.byDestination, hint.HintedDestination)
 	}
 }

@@ -95,6 +95,7 @@ func (w *worker) checkPin(source *attachedSite, packet *classifiedPacket, egress
 	hint.IsLasting = hint.HasPin && hint.Pin == 0 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
 	if expected&wire.TreatmentDuplicated != 0 && expected&^received != 0 {
 		filter := w.config.policy.GetDuplicatedFlows(destination.Tenant)
+		hint.Protocol, hint.Port = w.flow.Protocol, w.flow.DestinationPort
 		hint.IsDuplicated = !filter.MatchesFlow(w.flow.DSCP, w.flow.Protocol, w.flow.SourcePort, w.flow.DestinationPort)
 	}
 	if (hint.HasPin || hint.IsDuplicated) && w.isNoticeDue(noticeFlowHint, uint32(source.id), ^packet.flowLabel-uint32(hint.Pin)) {

@@ -38,8 +38,10 @@ type DestinationHint struct {
 	HasPin bool
 	// IsLasting means that only a change of the configuration can outdate Pin.
 	IsLasting bool
-	// IsDuplicated means that some flow to the destination has two copies.
+	// IsDuplicated means that a flow to Port of Protocol at the destination has two copies.
 	IsDuplicated bool
+	Protocol     uint8
+	Port         uint16
 }
 
 // Type implements Message.

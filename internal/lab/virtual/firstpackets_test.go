@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
@@ -112,6 +113,7 @@ func TestOwnerThatReturnsBeyondASplitCausesNoOutage(t *testing.T) {
 func TestUnrelatedTwoCopyRuleDoublesNoShortFlow(t *testing.T) {
 	for name, rule := range map[string]*v1.Rule{
 		"ports":  {Protocol: "tcp", DestinationPorts: []string{fmt.Sprintf("%d-%d", flowPort, flowPort+100)}, Class: "trading"},
+		"wide":   {Protocol: "udp", DestinationPorts: []string{"20000-30000"}, Class: "trading"},
 		"prefix": {DestinationPrefixes: []string{"192.168.77.0/24"}, Class: "trading"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,6 +121,9 @@ func TestUnrelatedTwoCopyRuleDoublesNoShortFlow(t *testing.T) {
 			runBackbone(t, backboneOptions{seed: 47, popCount: 3}, func(b *backbone) {
 				b.putObjects(v1.NewObject(&v1.Policy{Name: "orders", Tenant: "first", Rules: []*v1.Rule{rule}}))
 				time.Sleep(stableTime)
+				other := ippacket.Flow{Source: getSiteAddress(lhr), Destination: getSiteAddress(iad), Protocol: ippacket.ProtocolUDP, DestinationPort: 20000}
+				b.sites[lhr].queue.Inject(ippacket.AppendUDP(nil, &other, nil))
+				time.Sleep(time.Second)
 				var byteCount atomic.Int64
 				b.network.setObserver(func(datagram memnet.Datagram) {
 					if source, _, _ := b.network.topology.ParseAddress(datagram.Source.Addr().As4()); source.Kind == underlay.KindSite && source.Index == lhr {
