@@ -14,8 +14,9 @@ behind a follower in that order for 3 s transfers the leadership. In the tester'
 
 **Rejected.** Refusing such writes would leave the routes unrepaired. Exact counts of PoPs would cost a hello for each connection, and move the leadership for one PoP.
 
-**Limits.** An update of 1,000 objects or more, and any update for a PoP of 0.2.0, waits for the transfer. A leader that reaches most PoPs stays, and the others depend on their peers.
+**Limits.** Followers send an update of 1,000 objects or more only after 3 s. At first they never did, and a tester showed a deny rule behind one that stayed out of force
+while the leader's large datagrams were dropped. A whole configuration, and any update for a PoP of 0.2.0, waits for the transfer, which that fault does not cause. Routes do too. A leader that reaches most PoPs stays, and the others depend on their peers.
 
 **Cost.** One transfer of the leadership.
 
-**Tests.** `TestFollowerDeliversRevisionsWhileTheLeaderReachesNoPoP`, `TestFollowerSendsNoRevisionThatTheLeaderDelivers` and `TestLeadershipMovesToAReplicaThatMorePoPsReach`.
+**Tests.** `TestFollowerDeliversRevisionsWhileTheLeaderReachesNoPoP`, `TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot`, `TestFollowerSendsNoRevisionThatTheLeaderDelivers` and `TestLeadershipMovesToAReplicaThatMorePoPsReach`.

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // relayDelay is how long a follower leaves a revision to the leader, whose planner may hold it for 500 ms.
 const relayDelay = 700 * time.Millisecond
 
+// largeRelayDelay is the same for a large update, which takes a working leader longer, and whose copies would slow it.
+const largeRelayDelay = 3 * time.Second
+
 // CommittedVersion is the configuration that a replica has applied.
 type CommittedVersion struct {
 	wire.ConfigVersion
@@ -21,10 +25,16 @@ type CommittedVersion struct {
 
 // watchReceipts finds the revisions that the leader delivers to no PoP, as when it is cut off from them or its disk is slow.
 func (p *Publisher) watchReceipts(ctx context.Context) {
+	var overdueSince time.Time
 	for ctx.Err() == nil {
 		changed, version := p.options.Config.Changed(), p.options.FindCommittedVersion().ConfigVersion
 		receiptContext, cancel := context.WithTimeout(ctx, relayDelay)
-		if !p.WaitForReceipt(receiptContext, version) {
+		if waitStart := time.Now(); p.WaitForReceipt(receiptContext, version) {
+			overdueSince = time.Time{}
+			p.isDeliveryStalled.Store(false)
+		} else {
+			overdueSince = cmp.Or(overdueSince, waitStart)
+			p.isDeliveryStalled.Store(time.Since(overdueSince) >= largeRelayDelay)
 			p.markOverdue(version)
 		}
 		cancel()
@@ -53,7 +63,7 @@ func (p *Publisher) getOverdueVersion() wire.ConfigVersion {
 }
 
 // relayConfig gives a PoP the committed revision that no leader has delivered. It leaves large updates to
-// the next leader, whose work they would delay.
+// the leader for largeRelayDelay.
 func (s *session) relayConfig() error {
 	base := s.heldVersion.Load() // A PoP of version 0.2.0 reports none, and accepts updates only from a leader.
 	held, committed := wire.NewConfigVersion(base), s.options.FindCommittedVersion()
@@ -61,11 +71,12 @@ func (s *session) relayConfig() error {
 	if base == nil || !committed.IsAfter(held) || committed.HasLeader && !s.getOverdueVersion().IsAfter(held) || relay == s.lastRelay {
 		return nil
 	}
-	s.lastRelay = relay
 	getUpdateSince, _, _ := s.options.Config.PinState()
-	if update := getUpdateSince(base.Generation, base.Revision); update.GetFull() || len(update.GetPut())+len(update.GetDeleted()) >= minStagedObjectCount {
+	if update := getUpdateSince(base.Generation, base.Revision); update.GetFull() ||
+		len(update.GetPut())+len(update.GetDeleted()) >= minStagedObjectCount && !s.isDeliveryStalled.Load() {
 		return nil
 	}
+	s.lastRelay = relay
 	frame, err := (&configRound{signer: s.signer, term: committed.Term}).getFrame(base)
 	if err == nil && s.checkFeatures(frame.usedFeatures) == nil {
 		_, err = s.conn.Write(frame.data.Bytes())

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,8 @@ type Publisher struct {
 	receipts    receipts
 	// overdueVersion is the latest that no PoP has confirmed within relayDelay.
 	overdueVersion wire.ConfigVersion
+	// isDeliveryStalled means that no PoP has confirmed the committed version for largeRelayDelay.
+	isDeliveryStalled atomic.Bool
 }
 
 // publication is the immutable state that sessions bring their PoPs to.

@@ -56,3 +56,14 @@ func TestFollowerSendsNoRevisionThatTheLeaderDelivers(t *testing.T) {
 		require.Less(t, measureSentBytes(1), measureSentBytes(0)/20)
 	})
 }
+
+func TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+		cluster.isIsolated[firstReplicaID].Store(true)
+		for range 1100 {
+			cluster.addSite()
+		}
+		time.Sleep(5 * time.Second)
+		requireState(t, pop, 1101, 1, 1)
+	})
+}
