@@ -7,12 +7,18 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"vasterline.dev/vasterline/internal/controller/publisher"
 	"vasterline.dev/vasterline/internal/daemon"
 	"vasterline.dev/vasterline/internal/nodeconfig"
 )
+
+// keyDeliveryTime covers the round of updates that gives the site's PoPs the new key. Until then they refuse
+// the edge, and packets for the site are lost at its primary PoP.
+const keyDeliveryTime = publisher.ConfigInterval + 100*time.Millisecond
 
 func newEdgeCommand() *cobra.Command {
 	var config nodeconfig.Edge
@@ -25,6 +31,7 @@ func newEdgeCommand() *cobra.Command {
 			if err := daemon.GuardEdge(&config); err != nil {
 				fmt.Fprintf(command.OutOrStdout(), "Warning: packets for the tenant follow the host's own routes until the edge starts: %v\n", err)
 			}
+			time.Sleep(keyDeliveryTime)
 			return daemon.DescribeEdge(command.OutOrStdout(), &config)
 		})
 	flags := join.Flags()

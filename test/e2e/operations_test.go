@@ -117,3 +117,16 @@ func TestReplacingPoPsInTurnLosesNoPacket(t *testing.T) {
 		}
 	})
 }
+
+// The tenant's write starts a round of updates, so most PoPs get the key only in the next.
+func TestPoPsKnowAnEdgeWhenItsJoinEnds(t *testing.T) {
+	c := startCluster(t)
+	for _, site := range []string{"red-1", "red-2", "red-3"} {
+		h, token := c.addSiteHost(site), c.requireCLI("token join site "+site)
+		c.applyManifest("tenants: [{name: before-" + site + "}]")
+		c.createNode(h, "edge", site, "join "+token)
+		log := h.requireScript("timeout --preserve-status 1 %s edge run --config %s/%s.yaml 2>&1", binaryPath, c.directory, site)
+		assert.Contains(t, log, "active PoP changed")
+		assert.NotContains(t, log, "handshake refused")
+	}
+}

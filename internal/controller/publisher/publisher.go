@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// configInterval is the least time between two rounds of configuration updates. It bounds a
+	// ConfigInterval is the least time between two rounds of configuration updates. It bounds a
 	// PoP's work and the leader's packet rate at any write rate.
-	configInterval = 200 * time.Millisecond
+	ConfigInterval = 200 * time.Millisecond
 	// pollInterval is how often sessions check the membership and their certificates.
 	pollInterval = time.Second
 )
@@ -187,7 +187,7 @@ func (p *Publisher) watchConfig(ctx context.Context) {
 		changed := p.options.Config.Changed()
 		p.disconnectRevokedPoPs()
 		p.updatePublication(func(next *publication) *publication { return next })
-		_ = ctxtime.Sleep(ctx, configInterval)
+		_ = ctxtime.Sleep(ctx, ConfigInterval)
 		select {
 		case <-changed:
 		case <-time.After(pollInterval):

@@ -16,7 +16,7 @@ const (
 	// receiptInterval bounds that PoP's work at any write rate.
 	receiptInterval = 10 * time.Millisecond
 	// receiptTimeout covers a round and the next heartbeats, which stand in if that PoP has failed.
-	receiptTimeout = configInterval + 1100*time.Millisecond
+	receiptTimeout = ConfigInterval + 1100*time.Millisecond
 )
 
 // receipts is guarded by Publisher.mutex.

@@ -29,7 +29,7 @@ func (p *Publisher) CollectSupersededConfigs(ctx context.Context, firstVersion w
 	collector := &supersededCollector{firstVersion, handleConfig, make(chan struct{}, 1), map[string]bool{}}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	for isStarted := map[*session]bool{}; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, configInterval) {
+	for isStarted := map[*session]bool{}; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, ConfigInterval) {
 		wasStarted := isStarted
 		isStarted = map[*session]bool{}
 		for _, s := range p.listQueryableSessions() {
