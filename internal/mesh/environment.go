@@ -3,6 +3,7 @@ package mesh
 import (
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,11 +24,14 @@ func (systemEnvironment) Since(start time.Time) time.Duration { return time.Sinc
 
 // GetSuspendedTime compares two clocks that nobody can set. The wall clock would make each of its corrections look like a suspension.
 func (systemEnvironment) GetSuspendedTime() time.Duration {
-	var bootTime, monotonicTime unix.Timespec
-	// These calls fail only for an unknown clock.
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &bootTime)
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonicTime)
-	return time.Duration(bootTime.Nano() - monotonicTime.Nano())
+	return readClock(unix.CLOCK_BOOTTIME) - readClock(unix.CLOCK_MONOTONIC)
+}
+
+// readClock avoids unix.ClockGettime, which wakes the runtime's monitor thread at every call.
+func readClock(clockID uintptr) time.Duration {
+	var reading unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&reading)), 0) // It fails only for an unknown clockID.
+	return time.Duration(reading.Nano())
 }
 
 // GetSuspendedTime returns how long the host has been suspended since its boot.

@@ -1,10 +1,13 @@
 package mesh
 
 import (
+	"runtime/trace"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 type steppedEnvironment struct {
@@ -25,4 +28,16 @@ func TestStepOfTheWallClockIsNoSuspension(t *testing.T) {
 	suspendedTime := node.GetSuspendedTime()
 	environment.wallClockStep = time.Hour
 	assert.Less(t, node.GetSuspendedTime()-suspendedTime, time.Minute)
+}
+
+// An execution trace has two events for each system call that notifies the scheduler.
+func TestReadingTheSuspendedTimeDoesNotNotifyTheScheduler(t *testing.T) {
+	const callCount = 100_000
+	var events strings.Builder
+	require.NoError(t, trace.Start(&events))
+	for range callCount {
+		systemEnvironment{}.GetSuspendedTime()
+	}
+	trace.Stop()
+	assert.Less(t, events.Len(), 2*callCount, "bytes of the trace")
 }

@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -73,6 +74,7 @@ func (t *Table) compileRules(parser *fieldParser, policy *vasterlinev1.Policy) *
 		selectors.buildIndexes(&block)
 		list.blocks = append(list.blocks, block)
 	}
+	list.filteredClasses = slices.Sorted(maps.Keys(list.flowFilters))
 	return list
 }
 

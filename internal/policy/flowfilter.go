@@ -1,9 +1,6 @@
 package policy
 
 import (
-	"maps"
-	"slices"
-
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -48,7 +45,7 @@ func (t *Table) GetDuplicatedFlows(id wire.TenantID) (filter wire.FlowFilter) {
 		if list == nil {
 			continue
 		}
-		for _, classID := range slices.Sorted(maps.Keys(list.flowFilters)) {
+		for _, classID := range list.filteredClasses {
 			if class := t.classes[classID]; class != nil && class.Copies > 1 {
 				filter.AddFilter(list.flowFilters[classID])
 			}

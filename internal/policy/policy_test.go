@@ -199,6 +199,7 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 	var cache CachedDecision
 	require.Zero(t, testing.AllocsPerRun(10, func() {
 		cache.Classify(table, 1, &flow)
+		table.GetDuplicatedFlows(table.Site(1).Tenant)
 		require.True(t, table.Classify(1, &flow).Verdict == Forward && table.SiteByKey([32]byte{}) == nil)
 	}))
 }

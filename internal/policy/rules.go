@@ -30,6 +30,8 @@ type ruleList struct {
 	blocks []ruleBlock
 	// flowFilters cover the rules of each class.
 	flowFilters map[wire.ClassID]wire.FlowFilter
+	// filteredClasses holds the sorted keys of flowFilters.
+	filteredClasses []wire.ClassID
 }
 
 // ruleBlock matches up to rulesPerBlock consecutive rules at once. The index of each field gives

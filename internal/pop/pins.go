@@ -51,6 +51,9 @@ func (r *reassignments) containsAddress(now time.Duration, table *policy.Table, 
 		return false
 	}
 	host := netip.PrefixFrom(address, address.BitLen())
+	if !r.containsPrefix(now, tenant, host, 0) { // One tenant's change must not cost the others a lookup per packet.
+		return false
+	}
 	_, length := table.FindOwner(tenant, host)
 	return r.containsPrefix(now, tenant, host, length)
 }

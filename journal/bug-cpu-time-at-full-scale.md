@@ -1,0 +1,17 @@
+# Fixes used the CPU time that the full-scale lab needs
+
+**Found by** a run of the lab with 120 PoPs, 9,000 sites and 20 writes a second, before the release of 0.3.0.
+
+**Symptom.** The emulator fell 1 s behind, and 7 to 14% of the packets were lost. Version 0.2.0 saturated the same 32 cores, and also failed there, but lost under 1%.
+
+**Cause.** With 70 PoPs, which fit, the PoPs took 11.9 cores instead of 9.1. Profiles showed work that earlier fixes had added:
+
+- The check for a suspension read two clocks every millisecond, and each call woke the Go runtime's monitor thread.
+- After any prefix had changed its owner, every packet of a two-copy class needed a second longest-prefix match for 3 s.
+- Every policy change sorted a map for each attached site, twice.
+
+**Fix.** The clocks are read without notifying the scheduler, the match is limited to reassigned prefixes, and the keys are sorted when a policy is compiled. After the first two, the 70 PoPs took 9.7 cores.
+
+**Kept.** A PoP syncs each revision, and stores its usage every second. Together that is about 2% of the lab's CPU time.
+
+**Tests.** `TestReadingTheSuspendedTimeDoesNotNotifyTheScheduler` and `TestLookupsDoNotAllocate`.
