@@ -18,10 +18,13 @@ type difference struct {
 	routes    []route
 	rules     []rule
 	addresses []netip.Prefix
+	lanLinks  []int
 }
 
 func (s state) subtract(other state) difference {
-	result := difference{listMissing(s.routes, other.routes), listMissing(s.rules, other.rules), listMissing(s.addresses, other.addresses)}
+	result := difference{
+		listMissing(s.routes, other.routes), listMissing(s.rules, other.rules), listMissing(s.addresses, other.addresses), listMissing(s.lanLinks, other.lanLinks),
+	}
 	slices.SortFunc(result.routes, func(a, b route) int {
 		return cmp.Or(cmp.Compare(b.table, a.table), cmp.Compare(b.metric, a.metric), a.prefix.Addr().Compare(b.prefix.Addr()))
 	})
@@ -58,6 +61,7 @@ func (k *kernel) restoreDevice(device netlink.Link) error {
 func (k *kernel) addElements(device netlink.Link, added difference) error {
 	addNexthopOnce := sync.OnceValue(k.addBlackholeNexthop)
 	return cmp.Or(
+		k.setLinkGroup(added.lanLinks, k.firstIdentifier),
 		applyToEach("add address", added.addresses, func(address netip.Prefix) error {
 			// The address's own route in the main table would return the site's packets to the PoP.
 			const flags = unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE
@@ -93,6 +97,7 @@ func (k *kernel) removeElements(device netlink.Link, removed difference) error {
 		applyToEach("remove address", removed.addresses, func(address netip.Prefix) error {
 			return k.handle.AddrDel(device, &netlink.Addr{IPNet: convertPrefix(address)})
 		}),
+		k.setLinkGroup(removed.lanLinks, defaultLinkGroup),
 	)
 }
 

@@ -177,15 +177,81 @@ func TestManyLANRoutesShareRules(t *testing.T) {
 	h.assertLookups(map[string]string{"10.19.7.1": "lan", "10.20.0.1": device, "fd00:2::9": "lan"})
 }
 
+const addNarrowRoutes = "for prefix in 10.2.8.0/24 10.2.0.64/26 fd00:2:0:8::/64 fd00:2::40/122; do ip route add $prefix dev wan; done"
+
 func TestNarrowRouteOfUplinkWhileEdgeIsStopped(t *testing.T) {
 	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork)
 	h.requireStablePass()
-	output := h.requireScript("ip route add 10.2.8.0/24 via 192.168.1.1; ip route get 10.2.8.1" + fromLAN + " || true")
-	knownbug.ExpectFailure(t, "journal/bug-edge-stopped-narrow-uplink-route.md", knownbug.Deterministic, func(t require.TestingT) {
-		assert.NotContains(t, output, "dev wan")
-	})
+	expected := map[string]string{
+		"10.2.8.1" + fromLAN: unreachable, "10.2.0.65" + fromLAN: unreachable, "10.2.8.1 from 10.2.0.1": unreachable,
+		"fd00:2:0:8::1" + fromLAN6: unreachable, "fd00:2::41" + fromLAN6: unreachable,
+		"10.2.0.9 from 172.16.5.9 iif guest": "lan", "10.2.0.9 from 10.2.0.1": "lan", "fd00:2::9 from fd00:2::1": "lan",
+	}
+	for _, script := range []string{"true", "ip link delete wan; ip link add wan up type veth peer name wan-peer; ip link set wan-peer up"} {
+		h.requireScript(script + "\n" + addNarrowRoutes)
+		h.assertLookups(expected)
+	}
+	h.requireScript("ip route add default dev wan")
 	h.requireStablePass()
-	h.assertLookups(map[string]string{"10.2.8.1" + fromLAN: unreachable})
+	h.assertLookups(expected)
+}
+
+func TestWiderRouteOfUplinkBesideManyLANRanges(t *testing.T) {
+	h := newTestHost(t, newConfig("10.16.0.0/12"), startNetwork,
+		"printf 'route add %s via 10.2.0.2\n' 10.{17..20}.{0..255}.0/24 10.16.0.0/23 10.16.2.0/24 | ip -batch -")
+	h.requireStablePass()
+	h.requireScript("ip route delete 10.16.2.0/24; ip route add 10.16.2.0/23 via 192.168.1.1")
+	h.assertLookups(map[string]string{"10.16.2.1" + fromLAN: unreachable, "10.16.0.1" + fromLAN: "lan"})
+}
+
+func TestHostAnswersOnItsLANAfterBootWithoutEdge(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"))
+	h.requireStablePass()
+	h.requireScript(startNetwork + "\necho 1 > /proc/sys/net/ipv4/conf/all/rp_filter\n" + addNarrowRoutes)
+	h.assertLookups(map[string]string{
+		"10.2.8.1" + fromLAN: unreachable, "fd00:2:0:8::1" + fromLAN6: unreachable,
+		"10.2.0.1" + fromLAN: "lo", "10.2.0.9 from 10.2.0.1": "lan", "fd00:2::9 from fd00:2::1": "lan",
+	})
+}
+
+func TestInterfaceGroupHoldsOnlyLANs(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, "ip route add 10.2.8.0/24 via 172.16.5.2")
+	listGroup := func(group int) []string {
+		return strings.Fields(h.requireScript(fmt.Sprintf("ip -brief link show group %d | cut -d@ -f1", group)))
+	}
+	h.requireStablePass()
+	assert.Equal(t, []string{"lan", "guest"}, listGroup(firstIdentifier))
+	h.requireScript("ip route add default via 172.16.5.2 metric 200; ip link set lan down")
+	h.requireStablePass()
+	assert.Equal(t, []string{"lan"}, listGroup(firstIdentifier))
+	h.requireScript("ip route delete default via 172.16.5.2; ip link set guest group 5")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.2.8.1 from 10.2.0.1": "guest"})
+	require.NoError(t, h.Erase())
+	assert.Empty(t, listGroup(firstIdentifier))
+	assert.Equal(t, []string{"guest"}, listGroup(5))
+}
+
+func TestLANRuleWithoutInterfaceGroupIsReplaced(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork,
+		fmt.Sprint("ip rule add to 10.2.0.0/16 lookup main suppress_prefixlength 15 protocol kernel priority ", firstIdentifier+stepLAN))
+	h.requireStablePass()
+}
+
+func TestNarrowRouteOfUplinkThatNoGroupExcludes(t *testing.T) {
+	for name, scenario := range map[string]struct{ before, after, source string }{
+		"uplink in a group of the operator": {startNetwork + "\nip link set wan group 5", "", fromLAN},
+		"packet of the host after a boot":   {"", startNetwork, " from 10.2.0.1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHost(t, newConfig("10.1.0.0/16"), scenario.before)
+			h.requireStablePass()
+			output := h.requireScript(scenario.after + "\n" + addNarrowRoutes + "\nip route get 10.2.8.1" + scenario.source + " || true")
+			knownbug.ExpectFailure(t, "journal/bug-edge-stopped-narrow-uplink-route.md", knownbug.Deterministic, func(t require.TestingT) {
+				assert.NotContains(t, output, "dev wan")
+			})
+		})
+	}
 }
 
 // Each rule costs the kernel a walk of all others, and a slow pass leaves new prefixes unguarded.

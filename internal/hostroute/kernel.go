@@ -28,6 +28,8 @@ type host struct {
 	isUplink        map[int]bool // by link index
 	deviceAddresses map[netip.Prefix]bool
 	linkNames       map[int]string
+	// lanLinks is as in state. isInDefaultGroup is by link index too.
+	lanLinks, isInDefaultGroup map[int]bool
 	// hasLease holds the links with an IPv4 address that expires, by index.
 	hasLease map[int]bool
 	// preferredSources are those of the routes that make a link an uplink.
@@ -130,7 +132,7 @@ func (k *kernel) readInstalled() (device netlink.Link, installed state, err erro
 		var current host
 		err := k.readLinks(&current)
 		device, installed = current.device, newState(k.routeCount)
-		installed.addresses = current.deviceAddresses
+		installed.addresses, installed.lanLinks = current.deviceAddresses, current.lanLinks
 		for _, family := range families {
 			err = cmp.Or(err, ignoreDisabledIPv6(family, k.readRules(family, installed)))
 			for table := range uint8(tableCount) {
@@ -146,10 +148,15 @@ func (k *kernel) readInstalled() (device netlink.Link, installed state, err erro
 // readLinks also reads their addresses.
 func (k *kernel) readLinks(current *host) error {
 	current.linkNames, current.deviceAddresses, current.hasLease = map[int]string{}, map[netip.Prefix]bool{}, map[int]bool{}
+	current.lanLinks, current.isInDefaultGroup = map[int]bool{}, map[int]bool{}
 	links, err := k.handle.LinkList()
 	for _, link := range links {
 		attributes := link.Attrs()
 		current.linkNames[attributes.Index] = attributes.Name
+		current.isInDefaultGroup[attributes.Index] = attributes.Group == defaultLinkGroup
+		if int(attributes.Group) == k.firstIdentifier {
+			current.lanLinks[attributes.Index] = true
+		}
 		if (attributes.Name == k.deviceName || attributes.Index == k.deviceIndex) && link.Type() == "tuntap" {
 			current.device, k.deviceIndex = link, attributes.Index
 		}

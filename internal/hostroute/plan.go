@@ -47,10 +47,12 @@ type state struct {
 	routes    map[route]bool
 	rules     map[rule]bool
 	addresses map[netip.Prefix]bool
+	// lanLinks holds the links in the edge's interface group, by index.
+	lanLinks map[int]bool
 }
 
 func newState(routeCount int) state {
-	return state{make(map[route]bool, routeCount), map[rule]bool{}, map[netip.Prefix]bool{}}
+	return state{make(map[route]bool, routeCount), map[rule]bool{}, map[netip.Prefix]bool{}, map[int]bool{}}
 }
 
 // plan is the desired state.

@@ -113,14 +113,31 @@ func listOutermost(prefixes *bart.Lite) (outermost []netip.Prefix) {
 	return outermost
 }
 
-func (p *planner) addLANRule(step int, destination netip.Prefix, minBits int) {
-	p.rules[rule{family: getFamily(destination.Addr()), step: step, destination: destination, table: mainTable, minBits: minBits}] = true
+// addLANRule completes partial, a lookup of mainTable.
+func (p *planner) addLANRule(partial rule, destination netip.Prefix, minBits int) {
+	partial.family, partial.destination, partial.table, partial.minBits = getFamily(destination.Addr()), destination, mainTable, minBits
+	p.rules[partial] = true
 }
 
 // planLANRules accepts from the main table no route that is wider than lanRanges, because an uplink may
-// gain one while the edge is stopped. Beyond maxLANRuleCount, neighbors share a rule.
+// gain one while the edge is stopped. Site traffic also needs a link of planLANLinks.
 func (p *planner) planLANRules() {
-	ranges := listOutermost(&p.lanRanges)
+	minBitsByRange := mergeLANRanges(listOutermost(&p.lanRanges))
+	for prefix := range minBitsByRange {
+		p.lanRuleDestinations.Insert(prefix)
+	}
+	p.planLANLinks()
+	for prefix, minBits := range minBitsByRange {
+		p.addLANRule(rule{step: stepHostLAN}, prefix, minBits)
+		p.addLANRule(rule{step: stepLAN, isLANOnly: true}, prefix, minBits)
+		if len(p.lanLinks) == 0 { // The host must answer on its LAN if the edge does not start after a boot.
+			p.addLANRule(rule{step: stepLAN, isHostOnly: true}, prefix, minBits)
+		}
+	}
+}
+
+// mergeLANRanges returns the length of the widest of ranges for each rule. Beyond maxLANRuleCount, neighbors share a rule.
+func mergeLANRanges(ranges []netip.Prefix) map[netip.Prefix]int {
 	for maxBits := 128; ; maxBits-- {
 		minBitsByRange := map[netip.Prefix]int{}
 		for _, prefix := range ranges {
@@ -133,12 +150,7 @@ func (p *planner) planLANRules() {
 			}
 		}
 		if len(minBitsByRange) <= maxLANRuleCount {
-			for prefix, minBits := range minBitsByRange {
-				p.addLANRule(stepHostLAN, prefix, minBits)
-				p.addLANRule(stepLAN, prefix, minBits)
-				p.lanRuleDestinations.Insert(prefix)
-			}
-			return
+			return minBitsByRange
 		}
 	}
 }
@@ -189,7 +201,7 @@ func (p *planner) planEarlyLANRules() {
 	}
 	outermost := listOutermost(&thrown)
 	for _, prefix := range outermost[:min(len(outermost), maxLANRuleCount)] {
-		p.addLANRule(stepSkipTunnel, prefix, p.findLANRange(prefix).Bits())
+		p.addLANRule(rule{step: stepSkipTunnel, isLANOnly: true}, prefix, p.findLANRange(prefix).Bits())
 	}
 }
 

@@ -51,6 +51,10 @@ type rule struct {
 	table, target       int
 	// minBits is the length of the shortest route that the lookup accepts.
 	minBits int
+	// isLANOnly makes the lookup suppress the routes of links in defaultLinkGroup.
+	isLANOnly bool
+	// isHostOnly restricts a lookup of mainTable to the host's own packets.
+	isHostOnly bool
 }
 
 // encodeRule sets every selector, because for a deletion the kernel takes a missing one as a wildcard.
@@ -61,6 +65,12 @@ func (k *kernel) encodeRule(r rule) *netlink.Rule {
 	switch {
 	case r.table == mainTable:
 		encoded.Table, encoded.SuppressPrefixlen = unix.RT_TABLE_MAIN, r.minBits-1
+		if r.isLANOnly {
+			encoded.SuppressIfgroup = defaultLinkGroup
+		}
+		if r.isHostOnly {
+			encoded.IifName = "lo"
+		}
 		return encoded
 	case r.table != noTable:
 		encoded.Table = first + r.table
@@ -103,7 +113,7 @@ func (k *kernel) decodeRule(family int, listed *netlink.Rule) (rule, bool) {
 	case unix.RT_TABLE_UNSPEC:
 		decoded.table = noTable
 	case unix.RT_TABLE_MAIN:
-		decoded.table = mainTable
+		decoded.table, decoded.isLANOnly, decoded.isHostOnly = mainTable, listed.SuppressIfgroup == defaultLinkGroup, listed.IifName == "lo"
 	}
 	return decoded, decoded.step >= 0 && decoded.step <= stepEnd && listed.Protocol == ownProtocol
 }

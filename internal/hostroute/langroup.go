@@ -1,0 +1,41 @@
+package hostroute
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// A rule cannot select a route by its interface, but it can suppress those of one interface group. The edge moves its
+// LANs to a group of its own and suppresses the default one, so an uplink stays closed even if it is recreated.
+
+const defaultLinkGroup = 0
+
+// planLANLinks keeps the group of a LAN that is down, so that it works when it returns while the edge is stopped.
+// A link in a group of the operator's stays there.
+func (p *planner) planLANLinks() {
+	for linkIndex := range p.host.lanLinks {
+		if !p.host.isUplink[linkIndex] || p.isInSite[linkIndex] {
+			p.lanLinks[linkIndex] = true
+		}
+	}
+	for _, main := range p.host.mainRoutes {
+		if p.host.isInDefaultGroup[main.linkIndex] && !p.lanLinks[main.linkIndex] && !main.prefix.Addr().IsLinkLocalUnicast() &&
+			p.isLANRoute(main) && p.lanRuleDestinations.OverlapsPrefix(main.prefix) {
+			p.lanLinks[main.linkIndex] = true
+		}
+	}
+}
+
+// setLinkGroup continues after a failure and returns the first error.
+func (k *kernel) setLinkGroup(linkIndexes []int, group int) (firstErr error) {
+	for _, linkIndex := range linkIndexes {
+		err := k.handle.LinkSetGroup(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: linkIndex}}, group)
+		if err != nil && !errors.Is(err, unix.ENODEV) && firstErr == nil {
+			firstErr = fmt.Errorf("move interface %d to group %d: %w", linkIndex, group, err)
+		}
+	}
+	return firstErr
+}
