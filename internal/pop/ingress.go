@@ -23,6 +23,8 @@ type classifiedPacket struct {
 	entry *flowEntry
 	// copyNumber is 1 if the edge has sent the first copy to another machine.
 	copyNumber uint8
+	// hasSiblingCopy means that the edge has divided the copies of a two-copy class between this machine and another.
+	hasSiblingCopy bool
 	// plannedCopy is the copy of a two-copy class whose route the packet takes. Only copies within one PoP share its routes.
 	plannedCopy uint8
 	// avoidedPoP is the PoP that got the first copy of a hedged packet, or 0.
@@ -109,6 +111,7 @@ func (w *worker) forwardPacket(source *attachedSite, packet *classifiedPacket, r
 	if received&wire.TreatmentSecondCopy != 0 {
 		w.markSecondCopy(source, packet, received)
 	}
+	packet.hasSiblingCopy = packet.Tag.IsDivergent && packet.class.Copies > 1 && received&wire.StandbyTreatments == 0
 	egress, ok, standbyTreatment := w.selectDestination(source, packet, received)
 	treatment |= standbyTreatment
 	if egress.allowsSpill(packet) {

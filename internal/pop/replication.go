@@ -60,7 +60,13 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		if packet.class.Service == wire.ServiceExpedited {
 			hedge = w.selectHedge(&first, chosen, packet)
 		}
-		if hedge.Reason() > first.Reason() {
+		switch {
+		case hedge.Reason() <= first.Reason():
+		case packet.mayAwaitTakeover(&first):
+			if packet.copyNumber == 0 {
+				first = hedge
+			}
+		default:
 			second, hasSecond, isHedged = hedge, true, true
 			w.tagCopies(packet, egress, hedge.egress)
 			w.CountHedgedPacket()
@@ -81,6 +87,12 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		packet.otherCopyProviders = listProviders(first.Segments)
 	}
 	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
+}
+
+// mayAwaitTakeover reports whether a hedge would be a third copy for an edge that takes over, which drops all copies
+// of such a packet. Copy 0 then takes the hedge's route instead, and the sibling's copy keeps its own.
+func (p *classifiedPacket) mayAwaitTakeover(route *copyRoute) bool {
+	return p.hasSiblingCopy && route.egress.site.Doubt == health.Unresponsive && p.destination.CountEdges() > 1
 }
 
 // listProviders returns the providers that the hops of segments prefer.

@@ -83,11 +83,9 @@ func TestTwoCopiesResumeInTimeAfterATakeoverWithMembers(t *testing.T) {
 			p.electHost(1)
 		})
 		b.assertMaxGap(outcomes, recoveryLimit)
-		knownbug.ExpectFailure(b.t, "journal/bug-third-copy-at-two-edges.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			for _, result := range outcomes {
-				assert.LessOrEqual(t, time.Duration(len(result.lostAt))*trading.interval, 500*time.Millisecond, "outage of %v", result.flow)
-			}
-		})
+		for _, result := range outcomes {
+			assert.LessOrEqual(b.t, time.Duration(len(result.lostAt))*trading.interval, 500*time.Millisecond, "outage of %v", result.flow)
+		}
 	})
 }
 
