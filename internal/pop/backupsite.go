@@ -106,6 +106,9 @@ func (w *worker) selectBackupSite(packet *classifiedPacket, flow *ippacket.Flow,
 // source's other PoP may reach the owner, so that one decides, and pins the backup site if it does not.
 func (w *worker) selectDestination(source *attachedSite, packet *classifiedPacket, received wire.Treatment) (_ egressChoice, hasEgress bool, _ wire.Treatment) {
 	egress, ok := w.selectFlowEgress(packet)
+	if received&wire.TreatmentFallback != 0 && w.awaitsOwnerQuarantine(packet, egress) {
+		egress.site.Fault, egress.rank = health.ReportedDown, health.ReportedDown
+	}
 	treatment, owner := w.selectStandbyTreatment(source, egress, packet), packet.destination
 	if !egress.hasFailed() {
 		return egress, ok, treatment

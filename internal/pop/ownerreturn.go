@@ -3,9 +3,11 @@ package pop
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/policy"
+	"vasterline.dev/vasterline/internal/redundancy"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -52,6 +54,24 @@ func (w *worker) announceAccessChange(site *attachedSite) {
 	} else if site.getState() == health.Down && (!hasBackup || w.gradeAccess(site.id, site).Fault == health.ReportedDown) {
 		w.announceSiteFailure(site)
 	}
+}
+
+// awaitsOwnerQuarantine reports whether packet is pinned to a backup site, and its owner has just returned at egress. A
+// new edge process needs both copies of a divergent packet, and only one copy of a diverted flow crosses the split.
+func (w *worker) awaitsOwnerQuarantine(packet *classifiedPacket, egress egressChoice) bool {
+	if !packet.Tag.IsDivergent || packet.Tag.GetPin() == 0 || egress.hasFailed() {
+		return false
+	}
+	if backup := w.config.policy.FindBackup(packet.source, &w.flow); backup == nil || packet.Tag.GetPin() != wire.NewPin(backup.ID) {
+		return false
+	}
+	var returnedAt time.Duration
+	if egress.aggregate != nil {
+		returnedAt = w.node.tracker.GetSiteRecoveryTime(egress.aggregate.egress.id, packet.destination.ID)
+	} else if owner := w.node.sites.find(packet.destination.ID); owner != nil && owner.hasEdge() {
+		returnedAt = owner.getPeer().ConnectedAt()
+	}
+	return returnedAt != 0 && w.Now()-returnedAt < redundancy.MaxCopyLag
 }
 
 func (w *worker) announceSiteReturn(id wire.SiteID) {

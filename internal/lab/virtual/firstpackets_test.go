@@ -102,9 +102,7 @@ func TestOwnerThatReturnsBeyondASplitCausesNoOutage(t *testing.T) {
 		arrivals := b.measureDeliveries(large, lhr, 2*recoveryLimit)
 		require.NotEmpty(b.t, arrivals[iad])
 		outage := 2*recoveryLimit - time.Duration(len(arrivals[iad])+len(arrivals[sin]))*large.interval
-		knownbug.ExpectFailure(b.t, "journal/bug-split-hides-backup-site.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			assert.LessOrEqual(t, outage, 500*time.Millisecond)
-		})
+		assert.LessOrEqual(b.t, outage, 500*time.Millisecond)
 	})
 }
 

@@ -38,6 +38,7 @@ func (t *Tracker) HandleNotice(now time.Duration, sender wire.PoPID, notice wire
 		// The site has returned. Its grade is stale until a later probe confirms that, because notices can be reordered.
 		if site := t.findSiteTarget(siteKey{notice.Site, sender}); site != nil {
 			site.evidenceAt.Store(0)
+			site.recoveredAt.Store(int64(now))
 			site.loweredAt.Store(int64(now))
 			site.neededAt.Store(int64(now))
 			t.startProbing(now, site)

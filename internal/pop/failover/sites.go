@@ -57,6 +57,9 @@ func (t *Tracker) updateSite(now time.Duration, site *Target, reason health.Reas
 	if site.Grade().Fault == health.Unconfirmed && reason < health.HeldDown {
 		return
 	}
+	if site.Grade().Fault < health.Unresponsive && reason > health.Unresponsive {
+		site.recoveredAt.Store(int64(now))
+	}
 	t.addPending(site) // A reply that overtook this one may have ended the probes.
 	if t.lowerGrade(now, site, grade); reason != health.Unresponsive {
 		t.setGrade(site, grade)
@@ -101,6 +104,14 @@ func (t *Target) findUnconfirmedGrade(member wire.MemberIndex, doubtedAt time.Du
 func (t *Tracker) IsSiteUnconfirmed(egress wire.PoPID, site wire.SiteID) bool {
 	known := t.findSiteTarget(siteKey{site, egress})
 	return known != nil && known.Grade().Fault == health.Unconfirmed
+}
+
+// GetSiteRecoveryTime returns when the link from egress to site last recovered from a failure, or 0.
+func (t *Tracker) GetSiteRecoveryTime(egress wire.PoPID, site wire.SiteID) time.Duration {
+	if known := t.findSiteTarget(siteKey{site, egress}); known != nil {
+		return time.Duration(known.recoveredAt.Load())
+	}
+	return 0
 }
 
 // maxEvidenceAge covers the interval between the slow probes of a site.

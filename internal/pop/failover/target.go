@@ -30,6 +30,8 @@ type Target struct {
 	answeredBy atomic.Uint32
 	// evidenceAt is the time of the last notice, reply or timeout of a site.
 	evidenceAt atomic.Int64
+	// recoveredAt is when the last failure of a site ended.
+	recoveredAt atomic.Int64
 
 	// request lacks the fields that differ between probes. Its Segments are empty for a site.
 	request ProbeRequest
