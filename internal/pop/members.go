@@ -50,10 +50,11 @@ type self struct {
 	// hasLegacySibling means that a working sibling may hand over a router's packets without their tags.
 	hasLegacySibling atomic.Bool
 	// listedSiblings is the set of members that were working and ready at routersListedAt.
-	listedSiblings wire.MemberSet
-	watchesSentAt  time.Duration
-	packetRate     rateMeter
-	announced      announcement
+	listedSiblings   wire.MemberSet
+	watchesSentAt    time.Duration
+	silenceCheckedAt time.Duration
+	packetRate       rateMeter
+	announced        announcement
 	// pendingAnnouncementCount is how often announced has yet to be sent.
 	pendingAnnouncementCount int
 	indirect                 indirectAnnouncement
@@ -110,6 +111,7 @@ func (n *Node) updateMemberStatus() {
 	n.sendPathSuspicions(config)
 	n.updateLossyMembers(now, config)
 	n.pruneSiblingSites(config)
+	n.probeSilentEdges(now)
 }
 
 // sendSiteWatches lets a standby learn which sites to avoid at which PoP before it gets their packets.

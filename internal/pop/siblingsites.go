@@ -112,8 +112,12 @@ func (w *worker) gradeAccess(id wire.SiteID, attached *attachedSite) failover.Gr
 
 // awaitsSibling reports whether a working sibling may yet report a link to the site of entry.
 func (w *worker) awaitsSibling(entry siblingSite) bool {
-	pending := w.node.siblings.members.GetView().Working &^ entry.down &^ (1 << w.node.self.Index)
-	return pending != 0 && (entry.queriedAt == 0 || w.Now()-entry.queriedAt < siblingReplyTimeout)
+	return w.node.listPendingSiblings(entry) != 0 && (entry.queriedAt == 0 || w.Now()-entry.queriedAt < siblingReplyTimeout)
+}
+
+// listPendingSiblings returns the working siblings that have not reported the site of entry as down.
+func (n *Node) listPendingSiblings(entry siblingSite) wire.MemberSet {
+	return n.siblings.members.GetView().Working &^ entry.down &^ (1 << n.self.Index)
 }
 
 // notifySiblings follows a change of the links of site, which has a backup. The last member to lose that site, and the
@@ -197,7 +201,7 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
 	sibling := attached.findTunnelOwner()
 	if w.node.needsSibling(attached) {
-		sibling = w.node.findSiblingSite(delivery.Site).sibling
+		sibling = w.selectSibling(delivery.Site, attached)
 	} else if delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) &&
 		attached != nil && attached.hasEdge() && !attached.getPeer().HasRecentCall(w.Now()) {
 		w.querySiblings(delivery.Site)

@@ -68,7 +68,7 @@ func TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther(t *testing.T)
 			lostCount += countLostPackets(outcomes)
 		})
 	}
-	knownbug.ExpectFailure(t, "journal/bug-drain-to-unreachable-secondary.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
+	assert.Zero(t, lostCount)
 }
 
 func TestTwoCopiesResumeInTimeAfterATakeoverWithMembers(t *testing.T) {
