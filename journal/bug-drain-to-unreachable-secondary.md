@@ -9,9 +9,14 @@
 - **Cost:** a flow leaves a drained PoP about 200 ms and a round trip later.
 - **Test:** `TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP`.
 
+## Between members
+
+An ingress keeps one grade per site and PoP, so it cannot ask the next member. A member now probes an edge whose own probe is 2 s overdue. It passes the packets for such an
+edge, or for one without a session, to a sibling at once, without waiting for that sibling's reply. A link that fails less than about 10 s before the drain is still found only by the traffic.
+
+Test: `TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther`.
+
 ## Open
 
-| Case | Why the fix does not extend to it | Test, expected to fail |
-| --- | --- | --- |
-| The first flow of an ingress to the site starts later in the drain, and loses about 0.85 s. | Asking first would send each new flow through the drained PoP, so a busy backbone would never finish a drain. | `TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach` |
-| A member is drained, and the site does not reach the next one. A flow loses about 0.5 s. | An ingress keeps one grade per site and PoP, and chooses the member by a hash. The next member could pass packets back, but may learn of the drain after the ingress, and must not do so after a failure. This was not built. | `TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther` |
+If the first flow of an ingress to the site starts later in the drain, it loses about 0.85 s (`TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach`, marked as expected to fail).
+Asking first would send each new flow through the drained PoP, so a busy backbone would never finish a drain.

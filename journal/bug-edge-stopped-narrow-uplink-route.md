@@ -1,12 +1,21 @@
-# Open: a stopped edge takes an uplink's route within the site's prefixes for a LAN route
+# A stopped edge took an uplink's route within the site's prefixes for a LAN route (partly open)
 
 - **Found by:** a model, while fixing the gaps in the rules.
-- **Symptom:** while the edge is not running, an ISP adds a route such as 10.2.8.0/24 within the site's own 10.2.0.0/16. Packets from the
-  LAN for that subnet take the uplink until the edge starts. Other sites' prefixes outside the site's own are not affected.
+- **Symptom:** while the edge was not running, an ISP added a route such as 10.2.8.0/24 within the site's own 10.2.0.0/16. Packets from the
+  LAN for that subnet took the uplink until the edge started.
   An independent model tester of the edge showed the same for a slightly wider route, where over 256 LAN ranges share rules.
-- **Cause:** a rule can select the main table's result by its length, but not by its interface, and `edge guard` runs before the interfaces
-  have routes.
-- **Rejected:** refusing the site's own prefixes until the edge runs makes a host with a broken edge unreachable from its LAN. It was not built.
-- **Failed attempt:** in a namespace, the uplink got an interface group, and the LAN rule `suppress_ifgroup`. That refused the ISP's route, but the packet took
-  the uplink again once the interface was recreated, as PPPoE does and as at every boot.
-- **Tests:** `TestNarrowRouteOfUplinkWhileEdgeIsStopped`, marked as expected to fail.
+- **Cause:** a rule can select the main table's result by its length, but not by its interface.
+- **Fix:** the edge moves its LAN interfaces to an interface group, and the rules for site traffic suppress every route of the default group.
+  A new or recreated interface is in that group, so it is closed.
+- **Failed attempt:** a group for the uplinks. The packet took the uplink again once the interface was recreated, as PPPoE does and as at every boot.
+- **Cost:** after a boot, nothing is forwarded to the site's prefixes until the edge starts. A LAN interface that is recreated while the edge is
+  stopped gets no site traffic, which includes the host's replies.
+- **Tests:** `TestNarrowRouteOfUplinkWhileEdgeIsStopped`, `TestWiderRouteOfUplinkBesideManyLANRanges`, `TestHostAnswersOnItsLANAfterBootWithoutEdge`,
+  `TestInterfaceGroupHoldsOnlyLANs`.
+
+## Open
+
+`TestNarrowRouteOfUplinkThatNoGroupExcludes`, marked as expected to fail, has two cases:
+
+- The operator has put the uplink in a group. A rule suppresses one group only, and a firewall may depend on the operator's.
+- Between a boot and the edge's start, the host's own packets follow such a route. No LAN is known then, and refusing them would make a host with a broken edge unreachable.

@@ -10,8 +10,12 @@
 - **Cost:** for 2 s after a restart and 3 s after a takeover, an edge drops the packets with three or more copies.
 - **Tests:** `TestPacketWithMoreThanTwoCopiesReachesOneEdge`, `TestPacketWithMoreThanTwoCopiesReachesOneRunOfAnEdge`.
 
-## Open
+## The mark delayed a takeover
 
-An independent model tester of clients showed that this cost delays a takeover. With members and a backbone of 70 ms, two-copy classes resume 660 to 980 ms after the active edge
-is killed, and in under 450 ms with version 0.2.0. The ingress hedges until a probe confirms the site, which makes a third copy. Accepting those would restore the duplicates,
-and no other fix has been tried (`TestTwoCopiesResumeInTimeAfterATakeoverWithMembers`, marked as expected to fail).
+- **Found by:** an independent model tester of clients.
+- **Symptom:** with members and a backbone of 70 ms, two-copy classes resumed 660 to 980 ms after the active edge was killed. Version 0.2.0 took under 450 ms.
+- **Cause:** both members of the source's PoP hedged their copy until a probe confirmed the site, so the new edge dropped the packets for another round trip.
+- **Fix:** while a site with two edges is unresponsive, the member with copy 0 moves it to the hedge's route, and the other keeps its route. The packet has
+  two copies, as it has behind a PoP without members.
+- **Cost:** during that doubt, the failure of one of those members leaves the packet with one copy.
+- **Test:** `TestTwoCopiesResumeInTimeAfterATakeoverWithMembers`.
