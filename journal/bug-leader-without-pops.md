@@ -15,8 +15,23 @@ behind a follower in that order for 3 s transfers the leadership. In the tester'
 **Rejected.** Refusing such writes would leave the routes unrepaired. Exact counts of PoPs would cost a hello for each connection, and move the leadership for one PoP.
 
 **Limits.** Followers send an update of 1,000 objects or more only after 3 s. At first they never did, and a tester showed a deny rule behind one that stayed out of force
-while the leader's large datagrams were dropped. A whole configuration, and any update for a PoP of 0.2.0, waits for the transfer, which that fault does not cause. Routes do too. A leader that reaches most PoPs stays, and the others depend on their peers.
+while the leader's large datagrams were dropped. A whole configuration, and any update for a PoP of 0.2.0, waits for the transfer. Routes do too. A leader that reaches most PoPs stays, and the others depend on their peers.
 
 **Cost.** One transfer of the leadership.
 
 **Tests.** `TestFollowerDeliversRevisionsWhileTheLeaderReachesNoPoP`, `TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot`, `TestFollowerSendsNoRevisionThatTheLeaderDelivers` and `TestLeadershipMovesToAReplicaThatMorePoPsReach`.
+
+## Paths that drop only large datagrams
+
+**Found by** an independent model tester of that fix. With an MTU of 500 bytes between the leader and the PoPs, no PoP got new routes, the leader stayed, and the status was `healthy`.
+
+**Cause.** Acknowledgements and keepalives kept each blocked connection open, and open connections counted as contact. The health ignored the epoch and revision that a PoP reports.
+
+**Fix.** Every datagram already names the count of large packets that its sender has sent. Either end closes a PoP's connection once three are missing and no byte has been readable for 3 s more.
+A handshake needs large datagrams, so the replica stays without the PoP, and hands over. Separately, a PoP or member that lacks the routes or configuration of about 3 s ago is a `CONTROL` fault.
+
+**Rejected.** Closing the connection of a PoP that reports an old epoch would restart every long transfer of a configuration.
+
+**Cost.** A counter per received control packet. A PoP whose paths to every replica drop large datagrams stops reporting, and gets revisions only from other PoPs.
+
+**Tests.** `TestLeaderWhosePathsDropLargeDatagramsLosesItsSessions`, `TestProgressReaderFailsOnlyWhileLargeDatagramsStayLost` and `TestPoPThatReportsOutdatedRoutesOrConfigurationIsAFault`.

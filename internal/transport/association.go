@@ -75,6 +75,9 @@ type association struct {
 
 	receivePath, lossyPath uint8
 	received               uint16
+	// announced is the newest sequence number in any header. missingPacketCount counts the large packets up to it that have not arrived.
+	announced          uint16
+	missingPacketCount int
 	// packetHashes spares QUIC the work of decrypting copies. QUIC drops any that pass.
 	packetHashes [reorderWindow]uint64
 }
@@ -215,6 +218,12 @@ func (a *association) acceptPacket(h header, packet []byte, now time.Time) bool 
 		return false
 	}
 	a.packetHashes[hash%reorderWindow] = hash
+	if advance := int16(h.sequence - a.announced); advance > 0 {
+		a.announced, a.missingPacketCount = h.sequence, a.missingPacketCount+int(advance)
+	}
+	if len(packet) > maxSmallPacketBytes {
+		a.missingPacketCount--
+	}
 
 	a.sendPath = noPath
 	if h.requestedPath < maxPaths && a.paths[h.requestedPath].remote.IsValid() {
@@ -226,6 +235,12 @@ func (a *association) acceptPacket(h header, packet []byte, now time.Time) bool 
 		a.minRoundTrip = min(a.minRoundTrip, roundTrip)
 	}
 	return true
+}
+
+func (a *association) getMissingPacketCount() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.missingPacketCount
 }
 
 // updateReceivePath abandons the requested path at a gap in the sequence, and then requests the

@@ -54,6 +54,7 @@ func (o *observer) findNodeFaults(current *Observation) (isInService []bool) {
 			memberState, subject := current.GetMemberState(wire.PoPID(pop.Id), member.Index), NewSubject(vasterlinev1.Incident_MEMBER, pop.Id, 0, uint8(member.Index))
 			if hasStarted(subject, member.Drained || pop.Drained, memberState > vasterlinev1.MemberStatus_DOWN) && isInService[index] {
 				o.findMemberFault(current, pop, subject)
+				o.findOutdatedMember(current, pop, member.Index)
 			}
 		}
 	}

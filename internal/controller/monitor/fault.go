@@ -25,7 +25,7 @@ const (
 //	kind          ID        peer      index
 //	PROVIDER                          provider
 //	POP           PoP
-//	CONTROL       PoP       0, or 1 and a member
+//	CONTROL       PoP       0, or 1 (silent) or 2 (outdated) and a member
 //	MEMBER        PoP                 member
 //	PORT          PoP                 provider
 //	PATH          sender    receiver  provider

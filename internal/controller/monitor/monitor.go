@@ -53,6 +53,8 @@ type Observation struct {
 	// members has those that are expected to work.
 	members           map[Subject]memberRecord
 	portsOutOfService map[Subject]*startup
+	// outdatedSince has the members that lack the settled routes or configuration.
+	outdatedSince map[Subject]time.Time
 	// startingSiteCount counts the sites that are down, but have only just joined.
 	startingSiteCount uint32
 }
@@ -114,7 +116,10 @@ type observer struct {
 }
 
 func (o *observer) observeNetwork(now time.Time, snapshot *planner.Snapshot, config Config, received map[attachmentKey]Attachment) *Observation {
-	current := &Observation{Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}, plannedAt: now, members: map[Subject]memberRecord{}}
+	current := &Observation{
+		Snapshot: snapshot, Time: now, SiteCounts: &vasterlinev1.SiteCounts{}, plannedAt: now,
+		members: map[Subject]memberRecord{}, outdatedSince: map[Subject]time.Time{},
+	}
 	if o.previous != nil && o.previous.Plan == snapshot.Plan {
 		current.plannedAt = o.previous.plannedAt
 	}

@@ -52,6 +52,7 @@ func (c *observedChain) joinSite(name string) {
 
 // joinMember adds p0/1.
 func (c *observedChain) joinMember() {
+	c.ApplyConfig() // The PoPs then report revision 2.
 	pop := solvertest.ListPoPs(c.Topology)[0]
 	pop.Identity, pop.Members = &vasterlinev1.Identity{NodeId: 1}, []*vasterlinev1.Member{{Index: 1, Identity: &vasterlinev1.Identity{NodeId: 8}}}
 	c.Planner.ApplyConfig(&vasterlinev1.ConfigUpdate{Revision: 2, Put: []*vasterlinev1.Object{vasterlinev1.NewObject(pop)}})
@@ -74,9 +75,9 @@ func TestAMemberThatStaysInactiveIsAFault(t *testing.T) {
 			var isImpaired bool
 			c.EditReport = func(report *controlv1.Report) bool {
 				if report.MemberWeight = 1; !isImpaired {
-					c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, IsUndesignated: true, MemberWeight: 1})
+					c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, Epoch: report.Epoch, Revision: report.Revision, IsUndesignated: true, MemberWeight: 1})
 				} else if isReporting {
-					c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, IsUndesignated: true})
+					c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, Epoch: report.Epoch, Revision: report.Revision, IsUndesignated: true})
 				}
 				return true
 			}
@@ -98,7 +99,7 @@ func TestTheLossOfOneMemberIsNotThatOfItsSites(t *testing.T) {
 		lossy := []*controlv1.UplinkReport{{State: controlv1.PathState_PATH_STATE_DEGRADED, LossRatio: 0.1}}
 		c.EditReport = func(report *controlv1.Report) bool {
 			report.MemberWeight, report.ConnectedSites = 1, []uint32{1, 2, 3}
-			c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, IsUndesignated: true, MemberWeight: 1})
+			c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, Epoch: report.Epoch, Revision: report.Revision, IsUndesignated: true, MemberWeight: 1})
 			c.monitor.TakeSiteReports(&controlv1.Report{Pop: 1, Sites: []*controlv1.SiteReport{{Site: 1, IsSending: true}}})
 			c.monitor.TakeSiteReports(&controlv1.Report{Pop: 1, Member: 1, Sites: []*controlv1.SiteReport{{Site: 2, Uplinks: lossy}, {Site: 3, Uplinks: lossy}}})
 			return true

@@ -166,7 +166,7 @@ func (s *session) wakeSender() {
 }
 
 func (s *session) receiveMessages(ctx context.Context) error {
-	reader := bufio.NewReader(s.conn)
+	reader := bufio.NewReader(transport.NewProgressReader(s.conn))
 	for {
 		var message controlv1.PopMessage
 		if err := s.readMessage(reader, &message); err != nil {

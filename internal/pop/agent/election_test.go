@@ -67,3 +67,29 @@ func TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot(t *testing.T) {
 		requireState(t, pop, 1101, 1, 1)
 	})
 }
+
+// The store moves the leadership to the replica with more sessions.
+func TestLeaderWhosePathsDropLargeDatagramsLosesItsSessions(t *testing.T) {
+	for _, direction := range []string{"outbound", "inbound"} {
+		t.Run(direction, func(t *testing.T) {
+			runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+				dropsLargeDatagrams := &cluster.dropsLargeOutbound[firstReplicaID]
+				if direction == "inbound" {
+					dropsLargeDatagrams = &cluster.dropsLargeInbound[firstReplicaID]
+				}
+				dropsLargeDatagrams.Store(true)
+				for range 20 {
+					cluster.addSite()
+				}
+				for range 2 { // No handshake succeeds during the fault.
+					time.Sleep(8 * time.Second)
+					require.Empty(t, cluster.replicas[0].ListSoftware())
+					require.Len(t, cluster.replicas[1].ListSoftware(), 1)
+				}
+				cluster.replicas[1].Lead(t.Context(), store.Leadership{Term: 2})(newTables(2, 1))
+				time.Sleep(time.Second)
+				requireState(t, pop, 21, 2, 1)
+			})
+		})
+	}
+}

@@ -50,6 +50,8 @@ type testCluster struct {
 	firstRevision            atomic.Uint64
 	observedWrites           sync.Map
 
+	dropsLargeOutbound, dropsLargeInbound [256]atomic.Bool
+
 	mutex           sync.Mutex
 	sites           []*vasterlinev1.Object
 	changed         chan struct{}
@@ -66,6 +68,9 @@ func newTestCluster(t *testing.T, replicaCount int) *testCluster {
 		c.receivedBytes[destination].Add(int64(28 + len(datagram.Data)))
 		datagram.Delay = oneWayDelay
 		if c.isFirstProviderDown.Load() && datagram.Source.Addr().As4()[2] == 0 {
+			return false
+		}
+		if len(datagram.Data) > 500 && (c.dropsLargeOutbound[source].Load() || c.dropsLargeInbound[destination].Load()) {
 			return false
 		}
 		return !c.isIsolated[source].Load() && !c.isIsolated[destination].Load()

@@ -138,7 +138,7 @@ func (s *session) buildReport() *controlv1.Report {
 }
 
 func (s *session) receiveMessages(ctx context.Context) error {
-	reader := bufio.NewReader(s.conn)
+	reader := bufio.NewReader(transport.NewProgressReader(s.conn))
 	for {
 		message := &controlv1.ControllerMessage{}
 		err := protodelim.UnmarshalOptions{MaxSize: revision.MaxEncodedBytes}.UnmarshalFrom(reader, message)
