@@ -32,10 +32,8 @@ func (t *transaction) applyOperation(node nodeKey, operation *vasterlinev1.Opera
 		return newError(connect.CodeAborted, "expected revision %d, found revision %d", *expected, stored.GetRevision())
 	}
 	switch {
-	case operation.GetSetIdentity().GetIsWireguardRouter():
-		return t.enrollRouter(node, operation.GetSetIdentity().PublicKey)
 	case operation.GetSetIdentity() != nil:
-		return t.setIdentity(node, operation.GetSetIdentity().PublicKey)
+		return t.applySetIdentity(node, operation.GetSetIdentity())
 	case operation.GetSetDrained() != nil:
 		return t.setDrained(node, operation.GetSetDrained())
 	case operation.GetDelete().GetKind() == vasterlinev1.KindSite && node.hasIndex:

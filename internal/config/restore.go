@@ -23,10 +23,6 @@ const restoreActor = "(restore)"
 // maxLineageRanges keeps a lineage within revision.MaxLineageBytes. The other untracked ranges are sent beside it.
 const maxLineageRanges = 4
 
-// maxJoinsAfterBackup is how many node IDs after a backup's last one count as its own history's. The generation
-// would not tell: a restore on another host can select the same one, and differs only in its random offset.
-const maxJoinsAfterBackup = 1 << 12
-
 // PrepareRestore returns the state with which a backup's state s starts a cluster. Any token may have been
 // deleted or used since the backup, so it has none, nor the results with which a join could be repeated.
 // Any node may have been revoked, so unless isForced it is pending until a FinishRestore command.
@@ -73,21 +69,21 @@ func (s *State) setUntrackedNodeIDs(ids idSet) {
 	s.lastRestore.UntrackedNodeIdBounds, s.lastRestore.ShortUntrackedNodeIdBounds = longest, ids.subtractSet(longest)
 }
 
-// BuildLineage returns what a later restore needs to know of this history, and the exceptions to its tracked node IDs.
+// BuildLineage returns what a later restore needs to know of this history, in two parts.
 // A tracked node is revoked unless the state has it. One that was valid when a restore dropped it is not tracked.
-func (s *State) BuildLineage() (lineage *controlv1.Lineage, untrackedBounds []uint64) {
+func (s *State) BuildLineage() (*controlv1.Lineage, *controlv1.NodeHistory) {
 	restore := s.lastRestore
 	return &controlv1.Lineage{
 		FirstRevision: restore.GetFirstRevision(), TrackedNodeIdBounds: newIDRange(0, s.lastNodeID).subtractSet(restore.GetUntrackedNodeIdBounds()),
 		LegacyRevision: restore.GetLegacyRevision().GetRevision(), LegacyLastNodeId: restore.GetLegacyRevision().GetLastNodeId(),
 		LastSiteId: s.lastSiteID, LastTenantId: s.lastTenantID,
-	}, restore.GetShortUntrackedNodeIdBounds()
+	}, &controlv1.NodeHistory{UntrackedNodeIdBounds: restore.GetShortUntrackedNodeIdBounds(), KeyEnrollments: s.keyEnrollments}
 }
 
 // BuildFinishRestore returns the command that adopts what held, a full configuration, has revoked, replaced or deleted,
-// or nil if none is needed. lineage and untrackedBounds are BuildLineage of held's state, or nil from version 0.2.0.
+// or nil if none is needed. lineage and history are BuildLineage of held's state, or nil from version 0.2.0.
 // After a forced restore, the command revokes no node of the state, but records the others for the next restore.
-func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *controlv1.Lineage, untrackedBounds []uint64) *statev1.FinishRestore {
+func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *controlv1.Lineage, history *controlv1.NodeHistory) *statev1.FinishRestore {
 	heldKeys := mapPublicKeys(held.Put...)
 	heldIDs := slices.Sorted(maps.Keys(heldKeys))
 	if lineage == nil {
@@ -95,7 +91,7 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 		lineage = &controlv1.Lineage{TrackedNodeIdBounds: newIDRange(0, lastID), LegacyRevision: held.Revision, LegacyLastNodeId: lastID}
 	}
 	legacy := &statev1.LegacyRevision{Revision: lineage.LegacyRevision, LastNodeId: lineage.LegacyLastNodeId}
-	revokedIDs := idSet(lineage.TrackedNodeIdBounds).subtractSet(untrackedBounds).subtractSet(newIDSet(heldIDs)).uniteSet(s.inferRevokedNodeIDs(legacy))
+	revokedIDs := idSet(lineage.TrackedNodeIdBounds).subtractSet(history.GetUntrackedNodeIdBounds()).subtractSet(newIDSet(heldIDs)).uniteSet(s.inferRevokedNodeIDs(legacy))
 	request := &statev1.FinishRestore{RevokedNodeIdBounds: revokedIDs.intersectSet(s.listUntrackedNodeIDs())}
 	for id, key := range mapPublicKeys(s.objects.Values()...) {
 		// An offline backup can hold an uncommitted join, whose ID the cluster then gave to another key.
@@ -103,8 +99,10 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 			request.RevokedNodeIds = append(request.RevokedNodeIds, id)
 		}
 	}
-	if s.hasIDFromAnotherRestore(request.RevokedNodeIdBounds) && !s.lastRestore.GetIsForced() {
-		request.RevokedNodeIds = append(request.RevokedNodeIds, s.listRoutersMissingFrom(heldKeys)...)
+	trackedIDs := newIDRange(0, s.lastNodeID).subtractSet(s.listUntrackedNodeIDs())
+	request.RevokedEnrollments = s.selectRevokedEnrollments(history.GetKeyEnrollments(), revokedIDs.subtractSet(trackedIDs))
+	if request.RevokedEnrollments != nil && !s.lastRestore.GetIsForced() {
+		request.RevokedNodeIds = append(request.RevokedNodeIds, s.listNodesWithRevokedKeys(request.RevokedEnrollments, heldKeys)...)
 	}
 	request.RevokedNodeIds = slices.Compact(slices.Sorted(slices.Values(request.RevokedNodeIds)))
 	if compareLegacyRevisions(legacy, s.lastRestore.GetLegacyRevision()) > 0 {
@@ -121,29 +119,6 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 		return nil
 	}
 	return request
-}
-
-// hasIDFromAnotherRestore reports whether ids has a node ID that the backup's own history did not assign later.
-// Only a history that has dropped a router can enroll it again without revoking the ID in the backup.
-func (s *State) hasIDFromAnotherRestore(ids idSet) bool {
-	lastID := s.lastRestore.GetBackup().GetLastNodeId()
-	return len(ids.subtractSet(newIDRange(lastID, lastID+maxJoinsAfterBackup))) > 0
-}
-
-// listRoutersMissingFrom returns the backup's WireGuard routers whose keys are not among heldKeys. A router keeps its key
-// when it is enrolled again, so any revoked node from another restore may have been one of them.
-func (s *State) listRoutersMissingFrom(heldKeys map[uint64][]byte) (nodeIDs []uint64) {
-	isHeld := map[string]bool{}
-	for _, key := range heldKeys {
-		isHeld[string(key)] = true
-	}
-	for _, object := range s.objects.Values() {
-		identity := object.GetSite().GetIdentity()
-		if len(identity.GetWireguardPublicKey()) > 0 && identity.NodeId <= s.lastRestore.GetBackup().GetLastNodeId() && !isHeld[string(identity.PublicKey)] {
-			nodeIDs = append(nodeIDs, identity.NodeId)
-		}
-	}
-	return nodeIDs
 }
 
 func compareLegacyRevisions(a, b *statev1.LegacyRevision) int {
@@ -176,6 +151,7 @@ func (t *transaction) finishRestore(request *statev1.FinishRestore) *Error {
 	t.next.lastSiteID, t.next.lastTenantID = max(t.base.lastSiteID, request.LastSiteId), max(t.base.lastTenantID, request.LastTenantId)
 	if t.base.lastRestore != nil {
 		t.next.setUntrackedNodeIDs(t.base.listUntrackedNodeIDs().subtractSet(request.RevokedNodeIdBounds))
+		t.next.addKeyEnrollments(request.RevokedEnrollments)
 		if compareLegacyRevisions(request.LegacyRevision, t.base.lastRestore.LegacyRevision) > 0 {
 			t.next.lastRestore.LegacyRevision = request.LegacyRevision
 		}

@@ -26,8 +26,8 @@ func (c *testClient) restoreBackup(backup *State, generation uint8, isForced boo
 type finishRestoreFunc func(restored, held *State) *statev1.FinishRestore
 
 func buildFinishRestore(restored, held *State) *statev1.FinishRestore {
-	lineage, untrackedBounds := held.BuildLineage()
-	return restored.BuildFinishRestore(held.UpdateSince(0, 0), lineage, untrackedBounds)
+	lineage, history := held.BuildLineage()
+	return restored.BuildFinishRestore(held.UpdateSince(0, 0), lineage, history)
 }
 
 func buildLegacyFinishRestore(restored, held *State) *statev1.FinishRestore {
@@ -153,14 +153,7 @@ func TestRevocationOfAnotherNodeLeavesADroppedRouterValid(t *testing.T) {
 		held = c.machine.State()
 		c.restoreBackup(newer, 2, false)
 		c.adoptRevocations(held)
-		requireKey := func(t require.TestingT) {
-			require.NotNil(t, c.machine.State().FindObject("site", "acme-1").GetIdentity())
-		}
-		if isBetweenRestores {
-			knownbug.ExpectFailure(t, "journal/bug-second-restore-revokes-valid-router.md", knownbug.Deterministic, requireKey)
-		} else {
-			requireKey(t)
-		}
+		require.NotNil(t, c.findSite("acme-1").GetIdentity())
 	}
 }
 
@@ -179,9 +172,7 @@ func TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked(t *testing.T) {
 	held := c.machine.State()
 	c.restoreBackup(current, 2, false)
 	c.adoptRevocations(held)
-	knownbug.ExpectFailure(t, "journal/bug-second-restore-revives-revoked-key.md", knownbug.Deterministic, func(t require.TestingT) {
-		require.Nil(t, c.machine.State().FindObject("site", "acme-1").GetIdentity())
-	})
+	require.Nil(t, c.findSite("acme-1").GetIdentity())
 }
 
 func TestLateRevocationsAreAdoptedUnlessTheRestoreWasForced(t *testing.T) {
@@ -276,10 +267,12 @@ func TestScatteredRevocationsSurviveRestoresWithASmallLineage(t *testing.T) {
 		c.restoreBackup(backup, uint8(index+201), false)
 		c.adoptRevocations(held)
 
-		lineage, untrackedBounds := c.machine.State().BuildLineage()
+		lineage, history := c.machine.State().BuildLineage()
 		lineage.WriteTerm, lineage.WriteIndex, lineage.WriteTermDigest = math.MaxUint32, 1<<41, 1
 		lineage.LegacyRevision, lineage.LegacyLastNodeId = 1<<41, 1<<39
-		lineage.UntrackedNodeIdDigest = revision.HashUntrackedNodeIDs(untrackedBounds)
+		encodedHistory, err := proto.Marshal(history)
+		require.NoError(t, err)
+		lineage.NodeHistoryDigest = revision.HashNodeHistory(encodedHistory)
 		require.LessOrEqual(t, proto.Size(lineage), revision.MaxLineageBytes)
 	}
 	for index := range siteCount {

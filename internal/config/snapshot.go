@@ -61,6 +61,7 @@ func (s *State) Marshal() ([]byte, error) {
 		FormatVersion:  selectFormat(s.inventory != nil || s.pendingRestore != nil || s.lastRestore != nil),
 		PendingRestore: s.pendingRestore,
 		LastRestore:    s.lastRestore,
+		KeyEnrollments: s.keyEnrollments,
 		Inventory:      s.inventory,
 		Revision:       s.revision,
 		LastTenantId:   s.lastTenantID,
@@ -88,6 +89,7 @@ func UnmarshalState(data []byte) (*State, error) {
 		inventory:      snapshot.Inventory,
 		pendingRestore: snapshot.PendingRestore,
 		lastRestore:    snapshot.LastRestore,
+		keyEnrollments: snapshot.KeyEnrollments,
 	}
 	for _, object := range snapshot.Objects {
 		key := newObjectKey(object.GetKindAndName())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	statev1 "vasterline.dev/vasterline/api/vasterline/state/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
@@ -27,6 +28,7 @@ type State struct {
 	inventory      *statev1.Inventory
 	pendingRestore *statev1.PendingRestore
 	lastRestore    *statev1.Restore
+	keyEnrollments *controlv1.KeyEnrollments
 
 	objects btree.Map[objectKey, *vasterlinev1.Object]
 	tokens  btree.Map[string, *vasterlinev1.Token]

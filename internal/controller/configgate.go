@@ -40,11 +40,11 @@ func (g *configGate) Changed() <-chan struct{} {
 }
 
 // PinState implements publisher.ConfigSource.
-func (g *configGate) PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, []uint64) {
+func (g *configGate) PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, *controlv1.NodeHistory) {
 	state := g.machine.State()
 	if current := g.released.Load(); current != nil {
 		state = current.state
 	}
-	lineage, untrackedBounds := state.BuildLineage()
-	return state.UpdateSince, lineage, untrackedBounds
+	lineage, nodeHistory := state.BuildLineage()
+	return state.UpdateSince, lineage, nodeHistory
 }

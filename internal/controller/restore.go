@@ -80,7 +80,7 @@ func (r *Replica) adoptLateRevocations(ctx context.Context) {
 }
 
 func (r *Replica) proposeRevocations(ctx context.Context, held *publisher.HeldConfig) error {
-	request := r.machine.State().BuildFinishRestore(held.ConfigUpdate, held.Lineage, held.UntrackedBounds)
+	request := r.machine.State().BuildFinishRestore(held.ConfigUpdate, held.Lineage, held.NodeHistory)
 	if request == nil {
 		return nil
 	}

@@ -38,10 +38,10 @@ var ErrWrongDigest = errors.New("the resulting configuration does not have the s
 // Config is one immutable revision. It shares unchanged buckets with its predecessor. The zero
 // value is the empty configuration.
 type Config struct {
-	version   wire.ConfigVersion
-	signature *controlv1.ConfigSignature
-	buckets   [bucketCount]bucket
-	untracked untrackedNodes
+	version     wire.ConfigVersion
+	signature   *controlv1.ConfigSignature
+	buckets     [bucketCount]bucket
+	nodeHistory nodeHistory
 }
 
 // bucket holds objects and tombstones by "KIND/NAME". The digest covers only the objects.
@@ -66,7 +66,7 @@ func (c *Config) IsEmpty() bool { return c.version == wire.ConfigVersion{} }
 // ApplyUpdate returns the configuration after update, whose bytes it retains. It compares the
 // result with the signed digest, if there is one. It does not call VerifySignature.
 func (c *Config) ApplyUpdate(update *controlv1.SignedConfig) (*Config, error) {
-	next := &Config{version: wire.NewConfigVersion(update), signature: update.Signature, untracked: c.untracked}
+	next := &Config{version: wire.NewConfigVersion(update), signature: update.Signature, nodeHistory: c.nodeHistory}
 	if !update.Full {
 		next.buckets = c.buckets
 	}
@@ -107,7 +107,7 @@ func (c *Config) ApplyUpdate(update *controlv1.SignedConfig) (*Config, error) {
 		return nil, fmt.Errorf("%v: %w", next.version, ErrWrongDigest)
 	}
 	if next.IsSigned() {
-		next.updateUntrackedNodeIDs(update.UntrackedNodeIdBounds)
+		next.updateNodeHistory(update.NodeHistory)
 	}
 	return next, nil
 }
@@ -160,7 +160,7 @@ func (c *Config) BuildHeader() *controlv1.SignedConfig {
 func (c *Config) BuildUpdate(base wire.ConfigVersion) *controlv1.SignedConfig {
 	update := c.BuildHeader()
 	update.Full = base.Revision == 0 || base.Generation != c.version.Generation
-	c.AttachUntrackedNodeIDs(update, base.Revision)
+	c.AttachNodeHistory(update, base.Revision)
 	for index := range c.buckets {
 		if update.Full {
 			update.Put = appendEntries(update.Put, c.buckets[index].objects, 0)
@@ -198,8 +198,8 @@ func (c *Config) BuildDifference(previous *Config) *controlv1.SignedConfig {
 		return c.BuildUpdate(wire.ConfigVersion{})
 	}
 	update := c.BuildHeader()
-	if !bytes.Equal(previous.untracked.digest, c.untracked.digest) {
-		update.UntrackedNodeIdBounds = c.untracked.bounds
+	if !bytes.Equal(previous.nodeHistory.digest, c.nodeHistory.digest) {
+		update.NodeHistory = c.nodeHistory.encoded
 	}
 	for index := range c.buckets {
 		if before, after := &previous.buckets[index], &c.buckets[index]; before.digest != after.digest {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
@@ -21,10 +22,9 @@ var errDisconnected = errors.New("the PoP has disconnected")
 type HeldConfig struct {
 	*vasterlinev1.ConfigUpdate
 	// Lineage is nil if version 0.2.0 signed the configuration.
-	Lineage *controlv1.Lineage
-	// UntrackedBounds has the exceptions to Lineage.TrackedNodeIdBounds.
-	UntrackedBounds []uint64
-	digest          []byte
+	Lineage     *controlv1.Lineage
+	NodeHistory *controlv1.NodeHistory
+	digest      []byte
 }
 
 // FetchNewestConfig returns the whole of the newest signed configuration that a connected PoP holds,
@@ -87,7 +87,17 @@ func (s *session) fetchSnapshot(ctx context.Context, query *controlv1.ConfigQuer
 	// The digest covers the result of the snapshot, not each object in it.
 	update, updateErr := revision.DecodeUpdate(config.BuildUpdate(wire.ConfigVersion{}))
 	highWaterMark, err := config.ParseHighWaterMark()
-	return &HeldConfig{update, highWaterMark.Lineage, config.GetUntrackedNodeIDs(), snapshot.Signature.Digest}, errors.Join(updateErr, err)
+	history, historyErr := decodeNodeHistory(config.GetNodeHistory(), highWaterMark.Lineage)
+	return &HeldConfig{update, highWaterMark.Lineage, history, snapshot.Signature.Digest}, errors.Join(updateErr, err, historyErr)
+}
+
+// decodeNodeHistory marks the enrollments as incomplete if a PoP of version 0.2.0 has dropped the history that lineage names.
+func decodeNodeHistory(encoded []byte, lineage *controlv1.Lineage) (*controlv1.NodeHistory, error) {
+	if len(encoded) == 0 && len(lineage.GetNodeHistoryDigest()) > 0 {
+		return &controlv1.NodeHistory{KeyEnrollments: &controlv1.KeyEnrollments{IsIncomplete: true}}, nil
+	}
+	history := &controlv1.NodeHistory{}
+	return history, proto.Unmarshal(encoded, history)
 }
 
 // requestConfig closes the session if ctx ends first, so that no answer is taken for that of a later query.

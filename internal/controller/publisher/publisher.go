@@ -38,8 +38,8 @@ type ConfigSource interface {
 	Changed() <-chan struct{}
 	// PinState returns a function that gives the update from a version to the one that is current
 	// now, or nil if they are equal. It also returns that version's lineage, without the write and the digest,
-	// and the exceptions to its tracked node IDs.
-	PinState() (_ func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, _ *controlv1.Lineage, untrackedBounds []uint64)
+	// and its node history.
+	PinState() (func(generation uint32, revision uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, *controlv1.NodeHistory)
 }
 
 // Cluster is implemented by *store.Store.

@@ -28,14 +28,18 @@ type configSigner struct {
 func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*controlv1.ControllerMessage, *vasterlinev1.ConfigUpdate, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	getUpdateSince, lineage, untrackedBounds := s.source.PinState()
-	lineage.UntrackedNodeIdDigest = revision.HashUntrackedNodeIDs(untrackedBounds)
+	getUpdateSince, lineage, nodeHistory := s.source.PinState()
+	encodedHistory, err := proto.MarshalOptions{Deterministic: true}.Marshal(nodeHistory)
+	if err != nil {
+		return nil, nil, err
+	}
+	lineage.NodeHistoryDigest = revision.HashNodeHistory(encodedHistory)
 	lastWrite := s.cluster.GetLastWrite() // After PinState, so that it covers that revision.
 	lineage.WriteTerm, lineage.WriteIndex, lineage.WriteTermDigest = lastWrite.Term, lastWrite.Index, lastWrite.TermDigest
 	if err := s.signRevision(getUpdateSince(uint32(s.config.Version().Generation), s.config.Version().Revision), term, lineage); err != nil {
 		return nil, nil, err
 	}
-	s.config = s.config.WithUntrackedNodeIDs(untrackedBounds)
+	s.config = s.config.WithNodeHistory(encodedHistory)
 	message := &controlv1.ControllerMessage{Config: s.config.BuildHeader(), ConfigBase: base, HighWaterMark: s.highWaterMark}
 	update := getUpdateSince(base.GetGeneration(), base.GetRevision())
 	if update != nil {
@@ -45,7 +49,7 @@ func (s *configSigner) signUpdate(base *controlv1.ConfigVersion, term uint64) (*
 		}
 		message.Config, encoded.Signature = encoded, message.Config.Signature
 	}
-	s.config.AttachUntrackedNodeIDs(message.Config, base.GetRevision())
+	s.config.AttachNodeHistory(message.Config, base.GetRevision())
 	return message, update, nil
 }
 

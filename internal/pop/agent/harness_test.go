@@ -52,10 +52,10 @@ type testCluster struct {
 
 	dropsLargeOutbound, dropsLargeInbound [256]atomic.Bool
 
-	mutex           sync.Mutex
-	sites           []*vasterlinev1.Object
-	changed         chan struct{}
-	untrackedBounds []uint64
+	mutex       sync.Mutex
+	sites       []*vasterlinev1.Object
+	changed     chan struct{}
+	nodeHistory *controlv1.NodeHistory
 }
 
 func newTestCluster(t *testing.T, replicaCount int) *testCluster {
@@ -107,7 +107,7 @@ func (c *testCluster) Changed() <-chan struct{} {
 	return c.changed
 }
 
-func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, []uint64) {
+func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, *controlv1.NodeHistory) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sites := c.sites
@@ -116,7 +116,7 @@ func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdat
 			return nil
 		}
 		return &vasterlinev1.ConfigUpdate{Revision: uint64(len(sites)), Full: revision == 0, Put: sites[revision:]}
-	}, &controlv1.Lineage{FirstRevision: c.firstRevision.Load()}, c.untrackedBounds
+	}, &controlv1.Lineage{FirstRevision: c.firstRevision.Load()}, c.nodeHistory
 }
 
 func (c *testCluster) GetLastWrite() store.WriteID {

@@ -112,7 +112,7 @@ func TestPoPStoresAndReturnsUntrackedNodeIDs(t *testing.T) {
 	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
 		for index, expected := range [][]uint64{{3, 5, 8, 9}, {3, 4, 8, 9}, nil} {
 			cluster.mutex.Lock()
-			cluster.untrackedBounds = expected
+			cluster.nodeHistory = &controlv1.NodeHistory{UntrackedNodeIdBounds: expected}
 			cluster.mutex.Unlock()
 			cluster.lastWrite.Store(&store.WriteID{Index: uint64(index + 1)}) // An adoption may create no revision.
 			for range 3 {
@@ -125,7 +125,7 @@ func TestPoPStoresAndReturnsUntrackedNodeIDs(t *testing.T) {
 			time.Sleep(convergenceTime)
 			held, err := cluster.replicas[0].FetchNewestConfig(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, expected, held.UntrackedBounds)
+			require.Equal(t, expected, held.NodeHistory.UntrackedNodeIdBounds)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func encodeDocument(update *controlv1.SignedConfig, compressor *flate.Writer) ([
 	header := &controlv1.SignedConfig{Generation: update.Generation, Revision: update.Revision, Full: update.Full, Signature: update.Signature}
 	_, headerErr := protodelim.MarshalTo(&document, header)
 	document.Write(changedTenants[:])
-	objects, objectsErr := proto.Marshal(&controlv1.SignedConfig{Deleted: update.Deleted, Put: update.Put, UntrackedNodeIdBounds: update.UntrackedNodeIdBounds})
+	objects, objectsErr := proto.Marshal(&controlv1.SignedConfig{Deleted: update.Deleted, Put: update.Put, NodeHistory: update.NodeHistory})
 	compressor.Reset(&document)
 	_, writeErr := compressor.Write(objects)
 	err = errors.Join(headerErr, objectsErr, writeErr, compressor.Close())
@@ -58,6 +58,6 @@ func decodeDocument(verifier pki.Verifier, document []byte) (*controlv1.SignedCo
 	}
 	objects := &controlv1.SignedConfig{}
 	err = proto.Unmarshal(encoded, objects)
-	update.Deleted, update.Put, update.UntrackedNodeIdBounds = objects.Deleted, objects.Put, objects.UntrackedNodeIdBounds
+	update.Deleted, update.Put, update.NodeHistory = objects.Deleted, objects.Put, objects.NodeHistory
 	return update, err
 }

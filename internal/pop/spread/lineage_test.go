@@ -15,11 +15,8 @@ import (
 
 func TestLargestLineageSpreadsWithItsUntrackedNodeIDs(t *testing.T) {
 	runMesh(t, func(t *testing.T, near, _, tested *testPoP) {
-		var bounds []uint64
-		for id := range uint64(10_000) {
-			bounds = append(bounds, id)
-		}
-		lineage := &controlv1.Lineage{UntrackedNodeIdDigest: revision.HashUntrackedNodeIDs(bounds)}
+		history := make([]byte, 80_000)
+		lineage := &controlv1.Lineage{NodeHistoryDigest: revision.HashNodeHistory(history)}
 		for proto.Size(lineage) < revision.MaxLineageBytes {
 			lineage.TrackedNodeIdBounds = append(lineage.TrackedNodeIdBounds, 1)
 		}
@@ -29,11 +26,11 @@ func TestLargestLineageSpreadsWithItsUntrackedNodeIDs(t *testing.T) {
 		mac := make([]byte, sha256.Size)
 		config, err = config.Sign(near.mesh.authority, &controlv1.HighWaterMark{ConfigVersion: version, Term: math.MaxUint32, Mac: mac, Lineage: lineage, LineageMac: mac})
 		require.NoError(t, err)
-		require.Empty(t, config.WithUntrackedNodeIDs(bounds[2:]).GetUntrackedNodeIDs(), "the digest differs")
+		require.Empty(t, config.WithNodeHistory(history[2:]).GetNodeHistory(), "the digest differs")
 
-		near.config.Store(config.WithUntrackedNodeIDs(bounds))
+		near.config.Store(config.WithNodeHistory(history))
 		time.Sleep(2 * time.Second)
 		require.Equal(t, near.GetStatus(), tested.GetStatus())
-		require.Equal(t, bounds, tested.GetConfig().GetUntrackedNodeIDs())
+		require.Equal(t, history, tested.GetConfig().GetNodeHistory())
 	})
 }

@@ -35,11 +35,10 @@ type SignedConfig struct {
 	Put     [][]byte `protobuf:"bytes,5,rep,name=put,proto3" json:"put,omitempty"`
 	// Absent in what version 0.1.0 stored or sent.
 	Signature *ConfigSignature `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The exceptions to Lineage.tracked_node_id_bounds, in the same form. A difference omits them if its base has them.
-	// Version 0.2.0 drops them, and their nodes then count as revoked.
-	UntrackedNodeIdBounds []uint64 `protobuf:"varint,16,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// An encoded NodeHistory. A difference omits it if its base has it. Version 0.2.0 drops it.
+	NodeHistory   []byte `protobuf:"bytes,17,opt,name=node_history,json=nodeHistory,proto3" json:"node_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedConfig) Reset() {
@@ -114,11 +113,172 @@ func (x *SignedConfig) GetSignature() *ConfigSignature {
 	return nil
 }
 
-func (x *SignedConfig) GetUntrackedNodeIdBounds() []uint64 {
+func (x *SignedConfig) GetNodeHistory() []byte {
+	if x != nil {
+		return x.NodeHistory
+	}
+	return nil
+}
+
+// NodeHistory is the part of a Lineage that does not fit the signed header.
+type NodeHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The exceptions to Lineage.tracked_node_id_bounds, in the same form.
+	UntrackedNodeIdBounds []uint64        `protobuf:"varint,1,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
+	KeyEnrollments        *KeyEnrollments `protobuf:"bytes,2,opt,name=key_enrollments,json=keyEnrollments,proto3" json:"key_enrollments,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *NodeHistory) Reset() {
+	*x = NodeHistory{}
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHistory) ProtoMessage() {}
+
+func (x *NodeHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHistory.ProtoReflect.Descriptor instead.
+func (*NodeHistory) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeHistory) GetUntrackedNodeIdBounds() []uint64 {
 	if x != nil {
 		return x.UntrackedNodeIdBounds
 	}
 	return nil
+}
+
+func (x *NodeHistory) GetKeyEnrollments() *KeyEnrollments {
+	if x != nil {
+		return x.KeyEnrollments
+	}
+	return nil
+}
+
+// KeyEnrollments lists the keys that SetIdentity has enrolled after a restore. A backup may have them under other node IDs.
+type KeyEnrollments struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*KeyEnrollment       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Some exceeded the limit, or a PoP of version 0.2.0 dropped them.
+	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyEnrollments) Reset() {
+	*x = KeyEnrollments{}
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyEnrollments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyEnrollments) ProtoMessage() {}
+
+func (x *KeyEnrollments) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyEnrollments.ProtoReflect.Descriptor instead.
+func (*KeyEnrollments) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyEnrollments) GetEntries() []*KeyEnrollment {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *KeyEnrollments) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+type KeyEnrollment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The first 8 bytes of the public key's SHA-256.
+	KeyDigest     uint64 `protobuf:"fixed64,2,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyEnrollment) Reset() {
+	*x = KeyEnrollment{}
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyEnrollment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyEnrollment) ProtoMessage() {}
+
+func (x *KeyEnrollment) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyEnrollment.ProtoReflect.Descriptor instead.
+func (*KeyEnrollment) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyEnrollment) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *KeyEnrollment) GetKeyDigest() uint64 {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return 0
 }
 
 // ConfigSignature authenticates one revision of the whole configuration.
@@ -136,7 +296,7 @@ type ConfigSignature struct {
 
 func (x *ConfigSignature) Reset() {
 	*x = ConfigSignature{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +308,7 @@ func (x *ConfigSignature) String() string {
 func (*ConfigSignature) ProtoMessage() {}
 
 func (x *ConfigSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[1]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +321,7 @@ func (x *ConfigSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigSignature.ProtoReflect.Descriptor instead.
 func (*ConfigSignature) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{1}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfigSignature) GetDigest() []byte {
@@ -201,7 +361,7 @@ type AssignmentUpdate struct {
 
 func (x *AssignmentUpdate) Reset() {
 	*x = AssignmentUpdate{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +373,7 @@ func (x *AssignmentUpdate) String() string {
 func (*AssignmentUpdate) ProtoMessage() {}
 
 func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +386,7 @@ func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentUpdate.ProtoReflect.Descriptor instead.
 func (*AssignmentUpdate) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AssignmentUpdate) GetAssignment() *v1.Assignment {
@@ -268,7 +428,7 @@ var File_vasterline_control_v1_config_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\x1a\x1evasterline/v1/assignment.proto\"\x89\x02\n" +
+	"\"vasterline/control/v1/config.proto\x12\x15vasterline.control.v1\x1a\x1evasterline/v1/assignment.proto\"\xf9\x01\n" +
 	"\fSignedConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -277,8 +437,18 @@ const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\fR\adeleted\x12\x10\n" +
 	"\x03put\x18\x05 \x03(\fR\x03put\x12D\n" +
-	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\x127\n" +
-	"\x18untracked_node_id_bounds\x18\x10 \x03(\x04R\x15untrackedNodeIdBounds\"g\n" +
+	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\x12!\n" +
+	"\fnode_history\x18\x11 \x01(\fR\vnodeHistoryJ\x04\b\x10\x10\x11\"\x96\x01\n" +
+	"\vNodeHistory\x127\n" +
+	"\x18untracked_node_id_bounds\x18\x01 \x03(\x04R\x15untrackedNodeIdBounds\x12N\n" +
+	"\x0fkey_enrollments\x18\x02 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\"u\n" +
+	"\x0eKeyEnrollments\x12>\n" +
+	"\aentries\x18\x01 \x03(\v2$.vasterline.control.v1.KeyEnrollmentR\aentries\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"G\n" +
+	"\rKeyEnrollment\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x02 \x01(\x06R\tkeyDigest\"g\n" +
 	"\x0fConfigSignature\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
 	"\x0fhigh_water_mark\x18\x02 \x01(\fR\rhighWaterMark\x12\x14\n" +
@@ -305,21 +475,26 @@ func file_vasterline_control_v1_config_proto_rawDescGZIP() []byte {
 	return file_vasterline_control_v1_config_proto_rawDescData
 }
 
-var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_vasterline_control_v1_config_proto_goTypes = []any{
 	(*SignedConfig)(nil),     // 0: vasterline.control.v1.SignedConfig
-	(*ConfigSignature)(nil),  // 1: vasterline.control.v1.ConfigSignature
-	(*AssignmentUpdate)(nil), // 2: vasterline.control.v1.AssignmentUpdate
-	(*v1.Assignment)(nil),    // 3: vasterline.v1.Assignment
+	(*NodeHistory)(nil),      // 1: vasterline.control.v1.NodeHistory
+	(*KeyEnrollments)(nil),   // 2: vasterline.control.v1.KeyEnrollments
+	(*KeyEnrollment)(nil),    // 3: vasterline.control.v1.KeyEnrollment
+	(*ConfigSignature)(nil),  // 4: vasterline.control.v1.ConfigSignature
+	(*AssignmentUpdate)(nil), // 5: vasterline.control.v1.AssignmentUpdate
+	(*v1.Assignment)(nil),    // 6: vasterline.v1.Assignment
 }
 var file_vasterline_control_v1_config_proto_depIdxs = []int32{
-	1, // 0: vasterline.control.v1.SignedConfig.signature:type_name -> vasterline.control.v1.ConfigSignature
-	3, // 1: vasterline.control.v1.AssignmentUpdate.assignment:type_name -> vasterline.v1.Assignment
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: vasterline.control.v1.SignedConfig.signature:type_name -> vasterline.control.v1.ConfigSignature
+	2, // 1: vasterline.control.v1.NodeHistory.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
+	3, // 2: vasterline.control.v1.KeyEnrollments.entries:type_name -> vasterline.control.v1.KeyEnrollment
+	6, // 3: vasterline.control.v1.AssignmentUpdate.assignment:type_name -> vasterline.v1.Assignment
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_config_proto_init() }
@@ -333,7 +508,7 @@ func file_vasterline_control_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_config_proto_rawDesc), len(file_vasterline_control_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -907,10 +907,10 @@ type Lineage struct {
 	// The revision at which the last restore began, or 0.
 	FirstRevision uint64 `protobuf:"varint,4,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	// The node IDs that are revoked unless the revision has them, as the increasing bounds of half-open ranges.
-	// SignedConfig.untracked_node_id_bounds has the exceptions that do not fit here.
+	// NodeHistory has the exceptions that do not fit here.
 	TrackedNodeIdBounds []uint64 `protobuf:"varint,5,rep,packed,name=tracked_node_id_bounds,json=trackedNodeIdBounds,proto3" json:"tracked_node_id_bounds,omitempty"`
-	// The truncated SHA-256 of those exceptions, or empty if there are none.
-	UntrackedNodeIdDigest []byte `protobuf:"bytes,6,opt,name=untracked_node_id_digest,json=untrackedNodeIdDigest,proto3" json:"untracked_node_id_digest,omitempty"`
+	// The truncated SHA-256 of SignedConfig.node_history, or empty if that is.
+	NodeHistoryDigest []byte `protobuf:"bytes,6,opt,name=node_history_digest,json=nodeHistoryDigest,proto3" json:"node_history_digest,omitempty"`
 	// The newest revision signed by version 0.2.0 whose revocations this history has adopted, and the highest node ID
 	// in it. A higher ID of that generation is revoked if it was assigned by that revision.
 	LegacyRevision   uint64 `protobuf:"varint,7,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
@@ -987,9 +987,9 @@ func (x *Lineage) GetTrackedNodeIdBounds() []uint64 {
 	return nil
 }
 
-func (x *Lineage) GetUntrackedNodeIdDigest() []byte {
+func (x *Lineage) GetNodeHistoryDigest() []byte {
 	if x != nil {
-		return x.UntrackedNodeIdDigest
+		return x.NodeHistoryDigest
 	}
 	return nil
 }
@@ -1223,7 +1223,7 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x03mac\x18\x03 \x01(\fR\x03mac\x128\n" +
 	"\alineage\x18\x04 \x01(\v2\x1e.vasterline.control.v1.LineageR\alineage\x12\x1f\n" +
 	"\vlineage_mac\x18\x05 \x01(\fR\n" +
-	"lineageMac\"\xaa\x03\n" +
+	"lineageMac\"\xa1\x03\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"write_term\x18\x01 \x01(\x04R\twriteTerm\x12\x1f\n" +
@@ -1231,8 +1231,8 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"writeIndex\x12*\n" +
 	"\x11write_term_digest\x18\x03 \x01(\x06R\x0fwriteTermDigest\x12%\n" +
 	"\x0efirst_revision\x18\x04 \x01(\x04R\rfirstRevision\x123\n" +
-	"\x16tracked_node_id_bounds\x18\x05 \x03(\x04R\x13trackedNodeIdBounds\x127\n" +
-	"\x18untracked_node_id_digest\x18\x06 \x01(\fR\x15untrackedNodeIdDigest\x12'\n" +
+	"\x16tracked_node_id_bounds\x18\x05 \x03(\x04R\x13trackedNodeIdBounds\x12.\n" +
+	"\x13node_history_digest\x18\x06 \x01(\fR\x11nodeHistoryDigest\x12'\n" +
 	"\x0flegacy_revision\x18\a \x01(\x04R\x0elegacyRevision\x12-\n" +
 	"\x13legacy_last_node_id\x18\b \x01(\x04R\x10legacyLastNodeId\x12 \n" +
 	"\flast_site_id\x18\t \x01(\rR\n" +

@@ -14,6 +14,7 @@ import (
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+	v11 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 )
 
@@ -529,8 +530,10 @@ type FinishRestore struct {
 	LegacyRevision *LegacyRevision `protobuf:"bytes,3,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
 	LastSiteId     uint32          `protobuf:"varint,4,opt,name=last_site_id,json=lastSiteId,proto3" json:"last_site_id,omitempty"`
 	LastTenantId   uint32          `protobuf:"varint,5,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The enrollments that another history has revoked. The state keeps them for the next restore.
+	RevokedEnrollments *v11.KeyEnrollments `protobuf:"bytes,6,opt,name=revoked_enrollments,json=revokedEnrollments,proto3" json:"revoked_enrollments,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
@@ -596,6 +599,13 @@ func (x *FinishRestore) GetLastTenantId() uint32 {
 		return x.LastTenantId
 	}
 	return 0
+}
+
+func (x *FinishRestore) GetRevokedEnrollments() *v11.KeyEnrollments {
+	if x != nil {
+		return x.RevokedEnrollments
+	}
+	return nil
 }
 
 // TokenId distinguishes a token from earlier ones of the same name.
@@ -781,9 +791,11 @@ type Snapshot struct {
 	Inventory      *Inventory      `protobuf:"bytes,30,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	PendingRestore *PendingRestore `protobuf:"bytes,31,opt,name=pending_restore,json=pendingRestore,proto3" json:"pending_restore,omitempty"`
 	// Absent unless version 0.3.0 or later has restored the state.
-	LastRestore   *Restore `protobuf:"bytes,40,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRestore *Restore `protobuf:"bytes,40,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	// Absent without last_restore.
+	KeyEnrollments *v11.KeyEnrollments `protobuf:"bytes,41,opt,name=key_enrollments,json=keyEnrollments,proto3" json:"key_enrollments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -900,6 +912,13 @@ func (x *Snapshot) GetLastRestore() *Restore {
 	return nil
 }
 
+func (x *Snapshot) GetKeyEnrollments() *v11.KeyEnrollments {
+	if x != nil {
+		return x.KeyEnrollments
+	}
+	return nil
+}
+
 // Backup is a backup file. It is enough to rebuild the cluster on an empty host.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1003,7 @@ var File_vasterline_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xb3\x06\n" +
+	"\x1fvasterline/state/v1/state.proto\x12\x13vasterline.state.v1\x1a\"vasterline/control/v1/config.proto\x1a\"vasterline/v1/access_service.proto\x1a#vasterline/v1/cluster_service.proto\x1a\"vasterline/v1/config_service.proto\x1a\x1bvasterline/v1/objects.proto\x1a\x1cvasterline/v1/software.proto\"\xb3\x06\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\funix_time_ns\x18\x02 \x01(\x03R\n" +
@@ -1022,14 +1041,15 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x0eLegacyRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\flast_node_id\x18\x02 \x01(\x04R\n" +
-	"lastNodeId\"\x84\x02\n" +
+	"lastNodeId\"\xdc\x02\n" +
 	"\rFinishRestore\x12(\n" +
 	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\x123\n" +
 	"\x16revoked_node_id_bounds\x18\x02 \x03(\x04R\x13revokedNodeIdBounds\x12L\n" +
 	"\x0flegacy_revision\x18\x03 \x01(\v2#.vasterline.state.v1.LegacyRevisionR\x0elegacyRevision\x12 \n" +
 	"\flast_site_id\x18\x04 \x01(\rR\n" +
 	"lastSiteId\x12$\n" +
-	"\x0elast_tenant_id\x18\x05 \x01(\rR\flastTenantId\"L\n" +
+	"\x0elast_tenant_id\x18\x05 \x01(\rR\flastTenantId\x12V\n" +
+	"\x13revoked_enrollments\x18\x06 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x12revokedEnrollments\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xf1\x02\n" +
@@ -1045,7 +1065,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\x12 \n" +
 	"\funix_time_ns\x18\b \x01(\x03R\n" +
 	"unixTimeNs\x12\x1b\n" +
-	"\tis_replay\x18\t \x01(\bR\bisReplay\"\xda\x04\n" +
+	"\tis_replay\x18\t \x01(\bR\bisReplay\"\xaa\x05\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -1060,7 +1080,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\aresults\x18\t \x03(\v2\x1b.vasterline.state.v1.ResultR\aresults\x12<\n" +
 	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\x12L\n" +
 	"\x0fpending_restore\x18\x1f \x01(\v2#.vasterline.state.v1.PendingRestoreR\x0ependingRestore\x12?\n" +
-	"\flast_restore\x18( \x01(\v2\x1c.vasterline.state.v1.RestoreR\vlastRestore\"\xbd\x02\n" +
+	"\flast_restore\x18( \x01(\v2\x1c.vasterline.state.v1.RestoreR\vlastRestore\x12N\n" +
+	"\x0fkey_enrollments\x18) \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\"\xbd\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12$\n" +
@@ -1103,11 +1124,12 @@ var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*v1.RemoveReplicaRequest)(nil), // 15: vasterline.v1.RemoveReplicaRequest
 	(*v1.BackupRequest)(nil),        // 16: vasterline.v1.BackupRequest
 	(*v1.NodeSoftware)(nil),         // 17: vasterline.v1.NodeSoftware
-	(*v1.Violation)(nil),            // 18: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 19: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 20: vasterline.v1.Object
-	(*v1.Token)(nil),                // 21: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 22: vasterline.v1.AuditEntry
+	(*v11.KeyEnrollments)(nil),      // 18: vasterline.control.v1.KeyEnrollments
+	(*v1.Violation)(nil),            // 19: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 20: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 21: vasterline.v1.Object
+	(*v1.Token)(nil),                // 22: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 23: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	6,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
@@ -1123,21 +1145,23 @@ var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	2,  // 10: vasterline.state.v1.Restore.backup:type_name -> vasterline.state.v1.PendingRestore
 	4,  // 11: vasterline.state.v1.Restore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
 	4,  // 12: vasterline.state.v1.FinishRestore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
-	18, // 13: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	19, // 14: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	20, // 15: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	21, // 16: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	22, // 17: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	7,  // 18: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	1,  // 19: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
-	2,  // 20: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
-	3,  // 21: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
-	10, // 22: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 13: vasterline.state.v1.FinishRestore.revoked_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
+	19, // 14: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	20, // 15: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	21, // 16: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	22, // 17: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	23, // 18: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	7,  // 19: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 20: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	2,  // 21: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
+	3,  // 22: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
+	18, // 23: vasterline.state.v1.Snapshot.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
+	10, // 24: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }

@@ -1,0 +1,84 @@
+package config
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+)
+
+func formatKeyEnrollment(site string, keyNumber int) string {
+	return fmt.Sprintf(`operations {set_identity {object {kind: "site" name: %q} public_key: "%032d" is_wireguard_router: true}}`, site, keyNumber)
+}
+
+// dropRouters restores older. Only newer has the routers of acme-1 and acme-2, with the keys 1 and 2.
+func dropRouters(t *testing.T) (c *testClient, older, newer *State) {
+	c = newTestClient(t)
+	c.enrollNode("pop", "iad", 100_000)
+	c.mustApply(`operations {put {site {name: "acme-2" tenant: "acme" pops: "iad"}}}`)
+	older = c.machine.State()
+	c.mustApply(formatKeyEnrollment("acme-1", 1) + formatKeyEnrollment("acme-2", 2))
+	newer = c.machine.State()
+	c.restoreBackup(older, 1, false)
+	c.adoptRevocations(newer)
+	return c, older, newer
+}
+
+func (c *testClient) restoreBackups(backups ...*State) {
+	for _, backup := range backups {
+		held := c.machine.State()
+		c.restoreBackup(backup, uint8(held.generation+1), false)
+		c.adoptRevocations(held)
+	}
+}
+
+func TestLaterRestoresRevokeOnlyTheRouterWhoseKeyWasRevoked(t *testing.T) {
+	c, older, newer := dropRouters(t)
+	c.mustApply(formatKeyEnrollment("acme-2", 1))
+	c.mustApply(formatSiteRevocation("acme-2"))
+	between := c.machine.State()
+	for _, backups := range [][]*State{{newer}, {older, newer}, {between, older, newer}} {
+		c.restoreBackups(backups...)
+		require.Nil(t, c.findSite("acme-1").Identity)
+		require.NotNil(t, c.findSite("acme-2").Identity)
+		require.Len(t, c.machine.State().keyEnrollments.Entries, 1)
+	}
+}
+
+func TestRouterStaysRevokedInARestoreOfTheSameGeneration(t *testing.T) {
+	c, _, newer := dropRouters(t)
+	c.mustApply(formatKeyEnrollment("acme-1", 1))
+	c.mustApply(formatSiteRevocation("acme-1"))
+	held := c.machine.State()
+	c.restoreBackup(newer, 1, false) // The revoked node ID exceeds all of its own.
+	c.adoptRevocations(held)
+	require.Nil(t, c.findSite("acme-1").Identity)
+	require.NotNil(t, c.findSite("acme-2").Identity)
+}
+
+func TestRouterStaysRevokedBeyondTheLimitOfEnrollments(t *testing.T) {
+	c, _, newer := dropRouters(t)
+	for index := range maxKeyEnrollments {
+		c.mustApply(formatKeyEnrollment("acme-1", 10+index))
+	}
+	c.mustApply(formatKeyEnrollment("acme-1", 1))
+	c.mustApply(formatSiteRevocation("acme-1"))
+	require.Len(t, c.machine.State().keyEnrollments.Entries, maxKeyEnrollments)
+	c.restoreBackups(newer)
+	require.Nil(t, c.findSite("acme-1").Identity)
+}
+
+func TestRouterStaysRevokedIfAPoPHasDroppedTheEnrollments(t *testing.T) {
+	c, older, newer := dropRouters(t)
+	c.mustApply(formatKeyEnrollment("acme-1", 1))
+	c.mustApply(formatSiteRevocation("acme-1"))
+	held := c.machine.State()
+	lineage, _ := held.BuildLineage()
+	c.restoreBackup(older, 2, false)
+	dropped := &controlv1.NodeHistory{KeyEnrollments: &controlv1.KeyEnrollments{IsIncomplete: true}}
+	c.sendFinishRestore(c.machine.State().BuildFinishRestore(held.UpdateSince(0, 0), lineage, dropped))
+	c.restoreBackups(newer)
+	require.Nil(t, c.findSite("acme-1").Identity)
+}

@@ -1,0 +1,59 @@
+package revision
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+)
+
+// MaxLineageBytes is the size up to which a lineage lets a signed header fit the first chunk of a transfer between PoPs.
+const MaxLineageBytes = 140
+
+// nodeHistoryDigestBytes resists a second preimage. Only replicas choose what is hashed.
+const nodeHistoryDigestBytes = 16
+
+// nodeHistory is the part of a lineage that does not fit the header. It is sent with the objects, and only when it changes.
+type nodeHistory struct {
+	// encoded is a controlv1.NodeHistory.
+	encoded []byte
+	digest  []byte
+	// revision is the one with which this holder received encoded. It can change without a new revision.
+	revision uint64
+}
+
+// HashNodeHistory returns the value of Lineage.node_history_digest for encoded.
+func HashNodeHistory(encoded []byte) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:nodeHistoryDigestBytes]
+}
+
+// WithNodeHistory returns c with encoded, or with the history that c already has, if its digest is the signed one.
+// Otherwise the result has none.
+func (c *Config) WithNodeHistory(encoded []byte) *Config {
+	next := *c
+	next.updateNodeHistory(encoded)
+	return &next
+}
+
+func (c *Config) updateNodeHistory(encoded []byte) {
+	highWaterMark, _ := c.ParseHighWaterMark() // An invalid one has no digest.
+	if signedDigest := highWaterMark.GetLineage().GetNodeHistoryDigest(); !bytes.Equal(signedDigest, c.nodeHistory.digest) {
+		if c.nodeHistory = (nodeHistory{}); bytes.Equal(signedDigest, HashNodeHistory(encoded)) {
+			c.nodeHistory = nodeHistory{encoded, signedDigest, c.version.Revision}
+		}
+	}
+}
+
+// GetNodeHistory returns the verified, encoded controlv1.NodeHistory of c's lineage, or nil.
+func (c *Config) GetNodeHistory() []byte { return c.nodeHistory.encoded }
+
+// AttachNodeHistory adds it to update, which leads from baseRevision to c, unless the base has it.
+func (c *Config) AttachNodeHistory(update *controlv1.SignedConfig, baseRevision uint64) {
+	if update.Full || baseRevision <= c.nodeHistory.revision {
+		update.NodeHistory = c.nodeHistory.encoded
+	}
+}
