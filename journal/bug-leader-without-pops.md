@@ -9,8 +9,8 @@
 
 **Cause.** Only the leader published, and only what its own disk had. Without a PoP's receipt, a write was acknowledged as soon as the leader had a majority. Elections ignored the PoPs.
 
-**Fix.** If no PoP confirms a revision within 700 ms, every follower sends it to the PoPs that lack it. Each replica also tells the others whether it reaches no, some or most PoPs. A leader that has been
-behind a follower in that order for 3 s transfers the leadership. In the tester's runs, the deny rule was then in force 0.64 s after its acknowledgement with the partition, and at once with the slow disk.
+**Fix.** If no PoP confirms a revision within 0.9 s, every follower sends it to the PoPs that lack it. Each replica also tells the others whether it reaches no, some or most PoPs. A leader that has been
+behind a follower in that order for 3 s transfers the leadership. In the tester's runs, with a delay of 700 ms, the deny rule was then in force 0.64 s after its acknowledgement with the partition, and at once with the slow disk.
 
 **Rejected.** Refusing such writes would leave the routes unrepaired. Exact counts of PoPs would cost a hello for each connection, and move the leadership for one PoP.
 
@@ -35,3 +35,13 @@ A handshake needs large datagrams, so the replica stays without the PoP, and han
 **Cost.** A counter per received control packet. A PoP whose paths to every replica drop large datagrams stops reporting, and gets revisions only from other PoPs.
 
 **Tests.** `TestLeaderWhosePathsDropLargeDatagramsLosesItsSessions`, `TestProgressReaderFailsOnlyWhileLargeDatagramsStayLost` and `TestPoPThatReportsOutdatedRoutesOrConfigurationIsAFault`.
+
+## Followers overtook a working leader
+
+**Found by** the full-scale lab, in which followers sent 40 Mbit/s during 20 site moves a second.
+
+**Cause.** The planner holds each batch for up to 500 ms, so a revision can wait 1 s. Followers sent it after 700 ms, before its routes were prepared.
+
+**Fix.** They wait 0.9 s, and 1.4 s if a PoP has confirmed an earlier revision meanwhile. **Cost:** behind a leader that is cut off, a change is in force 0.2 to 0.7 s later.
+
+**Test.** `TestFollowerSendsNoRevisionThatTheLeaderPrepares`.

@@ -11,7 +11,10 @@ import (
 )
 
 // relayDelay is how long a follower leaves a revision to the leader, whose planner may hold it for 500 ms.
-const relayDelay = 700 * time.Millisecond
+const relayDelay = 900 * time.Millisecond
+
+// relayExtension is added if the leader has delivered an earlier revision meanwhile, which its planner may have held first.
+const relayExtension = 500 * time.Millisecond
 
 // largeRelayDelay is the same for a large update, which takes a working leader longer, and whose copies would slow it.
 const largeRelayDelay = 3 * time.Second
@@ -28,8 +31,8 @@ func (p *Publisher) watchReceipts(ctx context.Context) {
 	var overdueSince time.Time
 	for ctx.Err() == nil {
 		changed, version := p.options.Config.Changed(), p.options.FindCommittedVersion().ConfigVersion
-		receiptContext, cancel := context.WithTimeout(ctx, relayDelay)
-		if waitStart := time.Now(); p.WaitForReceipt(receiptContext, version) {
+		waitStart := time.Now()
+		if p.waitForLeaderDelivery(ctx, version) {
 			overdueSince = time.Time{}
 			p.isDeliveryStalled.Store(false)
 		} else {
@@ -37,13 +40,33 @@ func (p *Publisher) watchReceipts(ctx context.Context) {
 			p.isDeliveryStalled.Store(time.Since(overdueSince) >= largeRelayDelay)
 			p.markOverdue(version)
 		}
-		cancel()
 		_ = ctxtime.Sleep(ctx, receiptInterval)
 		select {
 		case <-changed:
-		case <-time.After(pollInterval):
+		case <-time.After(pollInterval - time.Since(waitStart)):
 		case <-ctx.Done():
 		}
+	}
+}
+
+// waitForLeaderDelivery reports whether a PoP confirms version in the time that is left to the leader.
+func (p *Publisher) waitForLeaderDelivery(ctx context.Context, version wire.ConfigVersion) bool {
+	waitForVersion := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return p.WaitForReceipt(ctx, version)
+	}
+	p.mutex.Lock()
+	advanced := p.receipts.advanced
+	p.mutex.Unlock()
+	if waitForVersion(relayDelay) {
+		return true
+	}
+	select {
+	case <-advanced:
+		return waitForVersion(relayExtension)
+	default:
+		return false
 	}
 }
 

@@ -93,3 +93,20 @@ func TestLeaderWhosePathsDropLargeDatagramsLosesItsSessions(t *testing.T) {
 		})
 	}
 }
+
+// The leader's planner holds each batch for 500 ms, so a revision also waits for the batch before it.
+func TestFollowerSendsNoRevisionThatTheLeaderPrepares(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+		const batchSize = 5
+		for batchIndex := range int64(20) {
+			releasedRevision := max(2+batchSize*(batchIndex-1), 1)
+			cluster.maxLeaderRevision.Store(releasedRevision)
+			for range batchSize {
+				cluster.addSite()
+				time.Sleep(500 * time.Millisecond / batchSize)
+				require.LessOrEqual(t, pop.revision.Load(), releasedRevision)
+			}
+			require.Equal(t, releasedRevision, pop.revision.Load())
+		}
+	})
+}

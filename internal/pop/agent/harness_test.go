@@ -51,6 +51,8 @@ type testCluster struct {
 	observedWrites           sync.Map
 
 	dropsLargeOutbound, dropsLargeInbound [256]atomic.Bool
+	// maxLeaderRevision limits what the first replica publishes, unless it is 0.
+	maxLeaderRevision atomic.Int64
 
 	mutex       sync.Mutex
 	sites       []*vasterlinev1.Object
@@ -107,10 +109,19 @@ func (c *testCluster) Changed() <-chan struct{} {
 	return c.changed
 }
 
-func (c *testCluster) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, *controlv1.NodeHistory) {
+// replicaConfig is the configuration that one replica may publish.
+type replicaConfig struct {
+	*testCluster
+	replicaID uint64
+}
+
+func (c replicaConfig) PinState() (func(uint32, uint64) *vasterlinev1.ConfigUpdate, *controlv1.Lineage, *controlv1.NodeHistory) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sites := c.sites
+	if maxRevision := c.maxLeaderRevision.Load(); maxRevision != 0 && c.replicaID == firstReplicaID {
+		sites = sites[:maxRevision]
+	}
 	return func(_ uint32, revision uint64) *vasterlinev1.ConfigUpdate {
 		if revision >= uint64(len(sites)) {
 			return nil
@@ -199,7 +210,7 @@ func (c *testCluster) addReplica() *testReplica {
 	endpoint, addresses := c.openEndpoint(credentials)
 	replica := &testReplica{}
 	replica.Publisher = publisher.New(publisher.Options{
-		Authority: c.authority, Config: c, FindMember: c.findMember, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
+		Authority: c.authority, Config: replicaConfig{c, id}, FindMember: c.findMember, Cluster: c, Planner: replica, Logger: slog.New(slog.DiscardHandler),
 		FindCommittedVersion: c.findCommittedVersion,
 	})
 	replica.stop = c.startProcess(endpoint, func(ctx context.Context) {
