@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/profile"
 )
 
@@ -31,7 +30,7 @@ func TestRemovedReplicaDoesNotListTheCluster(t *testing.T) {
 	assert.Regexp(t, `"replica": +"c1"`, s.runCommand("replica", "list", "-o", "json"))
 }
 
-func TestReplicaBehindNATNeedsOneUDPPortPerProvider(t *testing.T) {
+func TestReplicaBehindNATUsesAnyUDPPorts(t *testing.T) {
 	initialize := func(secondAddress string) (code int, output string) {
 		directory := t.TempDir()
 		var builder strings.Builder
@@ -42,8 +41,7 @@ func TestReplicaBehindNATNeedsOneUDPPortPerProvider(t *testing.T) {
 		return code, builder.String()
 	}
 	code, output := initialize("198.51.100.1:7400")
-	knownbug.ExpectFailure(t, "journal/bug-replica-behind-nat.md", knownbug.Deterministic, func(t require.TestingT) { require.Zero(t, code, output) })
-	assert.Contains(t, output, "behind a NAT, give each provider its own UDP port")
+	assert.Zero(t, code, output)
 	code, output = initialize("198.51.100.1:7401")
 	assert.Zero(t, code, output)
 }
