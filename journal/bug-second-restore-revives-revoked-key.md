@@ -22,11 +22,7 @@ its backup's revision for the PoPs that connect late. A forced restore revokes n
 An independent model tester of the operator's tools restored an old backup, enrolled a WireGuard router again, revoked it, and restored a newer backup. The router's key worked: it is the only
 kind of key that survives an enrollment, and the revocation had hit its second node ID.
 
-**Fix.** If the PoPs prove the revocation of a node that joined after another restore, the restore also revokes each of the backup's routers whose key they lack. A list of revoked keys would grow without bound.
+**Fix.** A restored cluster [records the key of each enrollment](bug-second-restore-revokes-valid-router.md), so the next restore revokes that key under any node ID. This also covers the routers that
+version 0.2.0 enrolled without a mark, and two restores that select the same generation.
 
-**Cost.** Such a second restore can [revoke a valid router](bug-second-restore-revokes-valid-router.md) that the first had dropped. The audit log names it, and `site wireguard --public-key` enrolls it again.
-
-**Open.** A backup does not mark the routers that version 0.2.0 enrolled, until that command is repeated for them (`TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked`). They look like
-edges, and the same rule for all sites would make valid edges join again.
-
-**Test.** `TestRouterThatWasEnrolledAgainAndRevokedStaysRevoked`.
+**Tests.** `TestRouterThatWasEnrolledAgainAndRevokedStaysRevoked`, `TestUnmarkedRouterThatWasEnrolledAgainStaysRevoked`, `TestRouterStaysRevokedInARestoreOfTheSameGeneration`.

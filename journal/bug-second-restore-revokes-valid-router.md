@@ -6,11 +6,15 @@
 
 **Cause.** Any revoked node ID that the backup did not know counted as a possible second enrollment of the router.
 
-**Fix.** The 4,096 IDs that follow the backup's last one do not count. Its own history assigned them, and there a second enrollment revokes the router's first ID. A restore on another host
-that selects the backup's generation starts among these IDs with a probability of 2 in a million.
+**First attempt.** The 4,096 IDs that follow the backup's last one did not count, because its own history assigned them. A node that joined and was revoked between the two restores still
+revoked every dropped router: the PoPs held its ID, but not its key.
 
-**Open.** If any node joins and is revoked between the two restores, the routers that the first dropped are still revoked. The PoPs hold a revoked node's ID but not its key, so they
-hold the same as if the node had been the router. Telling the two apart needs revoked keys in the state and in the signed configuration, which was not attempted. Without the rule, a revoked key would work again, which is worse.
-The audit log names the router, and `site wireguard --public-key` enrolls it again.
+**Fix.** A restored cluster records the node ID and a 64-bit digest of the key of each `SetIdentity`. The list is signed and travels with the untracked node IDs. A restore revokes a
+key only if a listed enrollment of it was revoked, and keeps that entry for the next restore.
 
-**Test.** `TestRevocationOfAnotherNodeLeavesADroppedRouterValid`, whose second case is marked.
+**Limits.** The list has 4,096 entries, and a PoP of 0.2.0 drops it. It is then marked as incomplete, and the rule of the first attempt applies, which revives no key of a marked router.
+The audit log names each revoked router, and `site wireguard --public-key` enrolls it again.
+
+**Cost.** After a restore, each enrollment of a router sends the list to every PoP: up to 18 bytes per entry. A cluster that was never restored has none.
+
+**Tests.** `TestRevocationOfAnotherNodeLeavesADroppedRouterValid`, and those in `internal/config/enrollments_test.go`.
