@@ -10,6 +10,6 @@ flow lost nothing through its former PoP.
 **Fix.** It also asks each other PoP that reports a session with the site. That result is taken if the site is sending there, or is
 connected to no assigned PoP.
 
-**Cost.** A trace waits up to 3 s for a former PoP that has just failed.
+**Cost.** Unless the site is sending to an assigned PoP, the answer may be that of a former one. A trace then waits for one that has just failed as for an assigned one: until its connection ends, for at most 3 s.
 
-**Test.** `TestTraceFollowsASiteThatStillUsesItsFormerPoP`.
+**Tests.** `TestTraceFollowsASiteThatStillUsesItsFormerPoP` and `TestTraceOfASiteOnItsAssignedPoPAwaitsNoFormerPoP`.

@@ -106,8 +106,12 @@ func (s service) traceAtIngress(ctx context.Context, site *vasterlinev1.Site, as
 	assignedCount := len(names)
 	names, nodeIDs = append(names, formerNames...), append(nodeIDs, formerNodeIDs...)
 	results, failures := make([]*controlv1.TraceResult, len(names)), make([]error, len(names))
-	var requests sync.WaitGroup
+	var assignedRequests, formerRequests sync.WaitGroup
 	for index, name := range names {
+		requests := &assignedRequests
+		if index >= assignedCount {
+			requests = &formerRequests
+		}
 		requests.Go(func() {
 			var err error
 			if results[index], err = s.RequestTrace(ctx, nodeIDs[index], flow); err != nil {
@@ -115,9 +119,16 @@ func (s service) traceAtIngress(ctx context.Context, site *vasterlinev1.Site, as
 			}
 		})
 	}
-	requests.Wait()
+	assignedRequests.Wait()
+	// No result of a former PoP outranks an assigned PoP to which the site is sending.
+	neededCount := len(names)
+	if SelectIngressTrace(results[:assignedCount]).GetIngressRole() == controlv1.TraceResult_ACTIVE {
+		neededCount = assignedCount
+		cancel()
+	}
+	formerRequests.Wait()
 	var warnings []string
-	for index, failure := range failures {
+	for index, failure := range failures[:neededCount] {
 		if failure != nil {
 			warnings, results[index] = append(warnings, failure.Error()), nil
 		}

@@ -46,3 +46,26 @@ func TestTraceFollowsASiteThatStillUsesItsFormerPoP(t *testing.T) {
 		}
 	})
 }
+
+func TestTraceOfASiteOnItsAssignedPoPAwaitsNoFormerPoP(t *testing.T) {
+	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
+		site := &vasterlinev1.Site{Name: "boston", Id: 9, Pops: []string{"p0"}}
+		model.EditReport = func(report *controlv1.Report) bool {
+			report.ConnectedSites = []uint32{site.Id}
+			return true
+		}
+		model.Run(time.Second)
+		s.RequestTrace = func(ctx context.Context, nodeID uint64, _ *vasterlinev1.TraceRequest) (*controlv1.TraceResult, error) {
+			if nodeID != 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return &controlv1.TraceResult{IngressRole: controlv1.TraceResult_ACTIVE, Response: &vasterlinev1.TraceResponse{}}, nil
+		}
+		start := time.Now()
+		response, err := s.traceAtIngress(t.Context(), site, model.Planner.GetSnapshot().PoPs[:1], &vasterlinev1.TraceRequest{})
+		require.NoError(t, err)
+		assert.Zero(t, time.Since(start))
+		assert.Empty(t, response.Warnings)
+	})
+}

@@ -30,6 +30,8 @@ func (p *Publisher) RequestTrace(ctx context.Context, nodeID uint64, request *va
 				return nil, errors.New(result.Error)
 			}
 			return result, nil
+		case <-s.closed:
+			return nil, errDisconnected
 		case <-ctx.Done():
 			return nil, errNoTraceResult
 		}
