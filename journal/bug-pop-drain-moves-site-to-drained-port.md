@@ -12,7 +12,7 @@ decides that itself. The PoP with the port grades the link `Drained` for the ing
 `Report.sites_on_earlier_drains`, so the later drain waits and names it.
 
 **Cost.** One field in the report. Drains have no order while a PoP runs 0.2.0, so the rule starts after the upgrade.
-A PoP does not probe an idle edge: if the other ports failed during the session and the site only sends, the later drain
-waits without naming the site.
+A PoP does not probe an idle edge: if the other ports failed during the session and the site only sends, that PoP
+still reports the site. A drain therefore also names each site that still sends to the drained PoP or member after 4.5 s.
 
-**Test.** `TestPoPDrainKeepsASiteOffAPortThatWasDrainedEarlier`.
+**Tests.** `TestPoPDrainKeepsASiteOffAPortThatWasDrainedEarlier` and `TestDrainNamesASiteThatKeepsSendingAlthoughItsOtherPoPReportsIt`.

@@ -57,7 +57,7 @@ func describeDrain(pop *vasterlinev1.PopStatus, name, provider string) string {
 	case drain.IsLastMember:
 		return "no other member of the PoP is active; drain the whole PoP"
 	case len(drain.DependentSites) > 0:
-		return "no undrained PoP or member reports the sites " + abbreviateList(drain.DependentSites, 20) + traffic
+		return "no undrained PoP or member has taken over the sites " + abbreviateList(drain.DependentSites, 20) + traffic
 	case drain.PendingPopCount == 0 && drain.RouteCount == 0 && drain.IsPortInUse:
 		return "customer packets still use the port; if a site or PoP has no other working one, drain the whole PoP"
 	case drain.PendingPopCount == 0 && drain.RouteCount == 0:

@@ -1162,6 +1162,7 @@ type DrainProgress struct {
 	// Names of the WireGuard sites that stopping would cut off.
 	StrandedSites []string `protobuf:"bytes,4,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
 	// Names of the sites that no undrained PoP or member reports, and that a drained or unreachable one may carry.
+	// It also has those that keep sending to the drained one.
 	DependentSites []string `protobuf:"bytes,5,rep,name=dependent_sites,json=dependentSites,proto3" json:"dependent_sites,omitempty"`
 	// Customer packets have depended on the port in the last 2 s, because a link has no better one.
 	IsPortInUse bool `protobuf:"varint,6,opt,name=is_port_in_use,json=isPortInUse,proto3" json:"is_port_in_use,omitempty"`

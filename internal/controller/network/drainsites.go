@@ -2,11 +2,16 @@ package network
 
 import (
 	"slices"
+	"time"
 
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
+	"vasterline.dev/vasterline/internal/controller/monitor"
 	"vasterline.dev/vasterline/internal/controller/planner"
 	"vasterline.dev/vasterline/internal/wire"
 )
+
+// siteDepartureTime lets a site leave a drained PoP, and that PoP report that the site no longer sends.
+const siteDepartureTime = drainNoticeTime + 3*time.Second
 
 // attachment is what the reports of one PoP say about a site. A greater value takes precedence.
 type attachment int
@@ -81,4 +86,31 @@ func listDependentSites(snapshot *planner.Snapshot, index int, drainStart planne
 	}
 	slices.Sort(names)
 	return names
+}
+
+// addSendingSites names the sites that keep sending to a drained PoP or member of pops. Another PoP may report
+// such a site although its edge cannot use that PoP, because a PoP does not probe an idle edge.
+func addSendingSites(pops []*vasterlinev1.PopStatus, snapshot *planner.Snapshot, observation *monitor.Observation) {
+	if observation == nil || observation.DrainVersion != snapshot.DrainVersion ||
+		observation.DrainInstalledAt.IsZero() || observation.Time.Sub(observation.DrainInstalledAt) < siteDepartureTime {
+		return
+	}
+	addSites := func(drain *vasterlinev1.DrainProgress, isDrained func(monitor.Attachment) bool) {
+		if drain == nil || drain.SafeToStop {
+			return
+		}
+		for _, site := range observation.Sites {
+			if slices.ContainsFunc(site.Attachments, func(a monitor.Attachment) bool { return a.IsSending && isDrained(a) }) {
+				drain.DependentSites = append(drain.DependentSites, site.Name)
+			}
+		}
+		slices.Sort(drain.DependentSites)
+		drain.DependentSites = slices.Compact(drain.DependentSites)
+	}
+	for _, pop := range pops {
+		addSites(pop.Drain, func(a monitor.Attachment) bool { return uint32(a.PoP) == pop.Id })
+		for _, member := range pop.Members {
+			addSites(member.Drain, func(a monitor.Attachment) bool { return uint32(a.PoP) == pop.Id && uint32(a.Member) == member.Index })
+		}
+	}
 }

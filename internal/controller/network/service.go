@@ -34,7 +34,7 @@ func NewService(sources Sources) vasterlinev1connect.NetworkServiceHandler { ret
 
 func (s service) GetNetworkStatus(_ context.Context, request *connect.Request[vasterlinev1.GetNetworkStatusRequest],
 ) (*connect.Response[vasterlinev1.GetNetworkStatusResponse], error) {
-	response, err := answerRequest(s, request, buildNetworkStatus)
+	response, err := answerRequest(s, request, s.buildNetworkStatus)
 	if err != nil {
 		return nil, err
 	}

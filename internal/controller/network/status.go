@@ -11,7 +11,7 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
+func (s service) buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNetworkStatusRequest) (*vasterlinev1.GetNetworkStatusResponse, error) {
 	response := &vasterlinev1.GetNetworkStatusResponse{
 		Epoch: snapshot.Epoch.String(), Revision: snapshot.Version.Revision, PlannedRevision: snapshot.PlannedVersion.Revision,
 		PopCount: uint32(len(snapshot.PoPs) + len(snapshot.OmittedPoPs)), FullestPath: findFullestPath(snapshot),
@@ -45,6 +45,7 @@ func buildNetworkStatus(snapshot *planner.Snapshot, request *vasterlinev1.GetNet
 	addInventory(response, snapshot)
 	var err error
 	response.Pops, err = selectByName(response.Pops, "PoP", request.Pop)
+	addSendingSites(response.Pops, snapshot, s.Monitor.GetObservation())
 	if request.SiteId != 0 {
 		response.Pops = slices.DeleteFunc(response.Pops, func(status *vasterlinev1.PopStatus) bool {
 			return status.State != vasterlinev1.PopStatus_UP && status.State != vasterlinev1.PopStatus_ISOLATED ||
