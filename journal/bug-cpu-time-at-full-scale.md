@@ -9,9 +9,12 @@
 - The check for a suspension read two clocks every millisecond, and each call woke the Go runtime's monitor thread.
 - After any prefix had changed its owner, every packet of a two-copy class needed a second longest-prefix match for 3 s.
 - Every policy change sorted a map for each attached site, twice.
+- Each control datagram initialized an HMAC, and each wake of a PoP's session compared two lists of replicas by reflection.
+- Followers [sent most revisions](bug-leader-without-pops.md#followers-overtook-a-working-leader) beside the leader.
 
-**Fix.** The clocks are read without notifying the scheduler, the match is limited to reassigned prefixes, and the keys are sorted when a policy is compiled. After the first two, the 70 PoPs took 9.7 cores.
+**Fix.** The clocks are read without notifying the scheduler, the match is limited to reassigned prefixes, and the keys are sorted when a policy is compiled.
+Each connection keeps its HMAC states, and the lists are compared directly. After the first two, the 70 PoPs took 9.7 cores.
 
 **Kept.** A PoP syncs each revision, and stores its usage every second. Together that is about 2% of the lab's CPU time.
 
-**Tests.** `TestReadingTheSuspendedTimeDoesNotNotifyTheScheduler` and `TestLookupsDoNotAllocate`.
+**Tests.** `TestReadingTheSuspendedTimeDoesNotNotifyTheScheduler`, `TestVerifyingAMACDoesNotAllocate` and `TestLookupsDoNotAllocate`.

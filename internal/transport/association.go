@@ -61,7 +61,7 @@ type association struct {
 	sendCredits   [maxPaths]int
 
 	// The keys are nil until the handshake ends, and with a peer that lacks MACs. The counters count all packets.
-	sendKey, receiveKey         []byte
+	sendKey, receiveKey         *macKey
 	sendCounter, receiveCounter uint64
 
 	sendPath           uint8
@@ -103,8 +103,8 @@ func (a *association) setPaths(paths []path) {
 func (a *association) setKeys(dialerKey, acceptorKey []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.sendKey, a.receiveKey = dialerKey, acceptorKey; !a.isDialer {
-		a.sendKey, a.receiveKey = acceptorKey, dialerKey
+	if a.sendKey, a.receiveKey = newMACKey(dialerKey), newMACKey(acceptorKey); !a.isDialer {
+		a.sendKey, a.receiveKey = a.receiveKey, a.sendKey
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"hash/crc32"
 )
 
@@ -45,16 +46,25 @@ func encodeDatagram(h header, packet []byte) []byte {
 }
 
 // encodeAuthenticatedDatagram appends counter, which orders the sender's packets, and a MAC.
-func encodeAuthenticatedDatagram(h header, packet []byte, counter uint64, key []byte) []byte {
+func encodeAuthenticatedDatagram(h header, packet []byte, counter uint64, key *macKey) []byte {
 	buffer := encodeWithoutTrailer(macVersion, h, packet)
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(counter>>32)), uint32(counter))
-	return append(buffer, computeMAC(key, buffer)...)
+	return append(buffer, key.computeMAC(buffer)...)
 }
 
-func computeMAC(key, data []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(data)
-	return mac.Sum(nil)[:macBytes]
+// macKey keeps its HMAC state between datagrams. It is not safe for concurrent use.
+type macKey struct {
+	state hash.Hash
+	sum   [sha256.Size]byte
+}
+
+func newMACKey(key []byte) *macKey { return &macKey{state: hmac.New(sha256.New, key)} }
+
+// computeMAC returns a slice that is valid until its next call.
+func (k *macKey) computeMAC(data []byte) []byte {
+	k.state.Reset()
+	k.state.Write(data)
+	return k.state.Sum(k.sum[:0])[:macBytes]
 }
 
 // parseDatagram verifies a checksum, but not a MAC.
@@ -84,9 +94,9 @@ func parseDatagram(datagram []byte) (h header, packet []byte, ok bool) {
 }
 
 // verifyMAC returns the counter of a datagram that parseDatagram has accepted.
-func verifyMAC(datagram, key []byte) (counter uint64, ok bool) {
+func verifyMAC(datagram []byte, key *macKey) (counter uint64, ok bool) {
 	macOffset := len(datagram) - macBytes
-	if datagram[0] != macVersion || !hmac.Equal(datagram[macOffset:], computeMAC(key, datagram[:macOffset])) {
+	if datagram[0] != macVersion || !hmac.Equal(datagram[macOffset:], key.computeMAC(datagram[:macOffset])) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(datagram[macOffset-8:]) & (1<<(8*counterBytes) - 1), true

@@ -147,3 +147,13 @@ func TestReplayedHeaderIsIgnored(t *testing.T) {
 		assert.Equal(t, expected, getReceived())
 	})
 }
+
+func TestVerifyingAMACDoesNotAllocate(t *testing.T) {
+	key := newMACKey(make([]byte, keyBytes))
+	datagram := encodeAuthenticatedDatagram(header{}, make([]byte, 100), 1, key)
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
+		if _, ok := verifyMAC(datagram, key); !ok {
+			t.Error("verifyMAC rejected an authentic datagram")
+		}
+	}))
+}

@@ -236,7 +236,7 @@ func FuzzAcceptDatagram(f *testing.F) {
 			} else {
 				require.True(t, bytes.HasPrefix(datagram, encodeWithoutTrailer(macVersion, h, packet)))
 			}
-			_, isAuthentic := verifyMAC(datagram, make([]byte, keyBytes))
+			_, isAuthentic := verifyMAC(datagram, newMACKey(make([]byte, keyBytes)))
 			require.False(t, isAuthentic)
 			a := newAssociation(1, listPaths(addresses, addresses))
 			a.acceptPacket(h, packet, time.Time{})

@@ -4,8 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-
-	"google.golang.org/protobuf/proto"
+	"slices"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/controller/store"
@@ -105,8 +104,14 @@ func (s *session) sendRoutes(state *subscriber, table *route.Table) error {
 	return s.sendMessage(&controlv1.ControllerMessage{Routes: update})
 }
 
-func (s *session) listReplicas() (replicas []*controlv1.ReplicaEndpoint) {
-	for _, member := range s.options.Cluster.Members() {
+// updateSentMembers stores the current members in sent. It returns their endpoints, or nil if those are unchanged.
+func (s *session) updateSentMembers(sent *[]store.Member) (replicas []*controlv1.ReplicaEndpoint) {
+	members := s.options.Cluster.Members()
+	if slices.EqualFunc(members, *sent, func(a, b store.Member) bool { return a.ID == b.ID && slices.Equal(a.Addresses, b.Addresses) }) {
+		return nil
+	}
+	*sent = members
+	for _, member := range members {
 		replicas = append(replicas, &controlv1.ReplicaEndpoint{Id: member.ID, Addresses: member.Addresses})
 	}
 	return replicas
@@ -114,21 +119,17 @@ func (s *session) listReplicas() (replicas []*controlv1.ReplicaEndpoint) {
 
 // sendReplicaHints lets a PoP find a leader that joined while the PoP was disconnected.
 func (s *session) sendReplicaHints() error {
-	message := &controlv1.ControllerMessage{Leadership: &controlv1.Leadership{}, ReplicaHints: s.listReplicas()}
-	if proto.Equal(message, s.sentHints) {
-		return nil
+	if replicas := s.updateSentMembers(&s.sentHints); replicas != nil {
+		return s.sendMessage(&controlv1.ControllerMessage{Leadership: &controlv1.Leadership{}, ReplicaHints: replicas})
 	}
-	s.sentHints = message
-	return s.sendMessage(message)
+	return nil
 }
 
 func (s *session) sendReplicas(state *subscriber) error {
-	message := &controlv1.ControllerMessage{Replicas: s.listReplicas()}
-	if proto.Equal(message, state.replicas) {
-		return nil
+	if replicas := s.updateSentMembers(&state.replicas); replicas != nil {
+		return s.sendMessage(&controlv1.ControllerMessage{Replicas: replicas})
 	}
-	state.replicas = message
-	return s.sendMessage(message)
+	return nil
 }
 
 func (s *session) renewCertificate() error {

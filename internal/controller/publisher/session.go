@@ -70,7 +70,7 @@ type session struct {
 
 	// Only the sender uses these.
 	announced   store.Leadership
-	sentHints   *controlv1.ControllerMessage
+	sentHints   []store.Member
 	certificate *x509.Certificate
 	lastRelay   [2]wire.ConfigVersion // base and target
 }
@@ -83,7 +83,7 @@ type subscriber struct {
 	writeIndex       uint64
 	confirmationID   uint64
 	table            *route.Table
-	replicas         *controlv1.ControllerMessage
+	replicas         []store.Member
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn net.Conn) {
