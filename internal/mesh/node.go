@@ -212,5 +212,7 @@ func (n *Node) listPeers() []*Peer {
 // SendForeignDatagram sends a datagram of another protocol. Any goroutine may call it.
 func (n *Node) SendForeignDatagram(datagram []byte, address Address) {
 	conn := n.options.Conns[int(address.Remote.Port())%len(n.options.Conns)]
-	n.Drops.Add(drop.SendFailed, conn.Send([]udpio.Message{address.buildMessage(datagram, len(datagram))}))
+	message := address.buildMessage(datagram, len(datagram))
+	message.UsesPathMTU = true
+	n.Drops.Add(drop.SendFailed, conn.Send([]udpio.Message{message}))
 }

@@ -242,7 +242,7 @@ func (c *socketConn) Send(messages []Message) (failedCount int) {
 			if message.AddressIndex != addressIndex {
 				continue
 			}
-			outgoing := mmsg.Message{Data: message.Data, SegmentSize: message.SegmentSize, Remote: message.Remote, HopLimit: selectHopLimit(message.Data), DSCP: message.DSCP}
+			outgoing := mmsg.Message{Data: message.Data, SegmentSize: message.SegmentSize, Remote: message.Remote, HopLimit: selectHopLimit(message.Data), DSCP: message.DSCP, UsesPathMTU: message.UsesPathMTU}
 			if cache != nil {
 				outgoing.Local = cache.lookupSource(message.Remote)
 			}

@@ -110,6 +110,7 @@ func (g *socketGroup) openAddress(options mmsg.Options) ([]*mmsg.Socket, error) 
 		socket, err := mmsg.OpenOrDefer(options)
 		return []*mmsg.Socket{socket}, err
 	}
+	options.LearnsPathMTU = !g.options.IsClient
 	return mmsg.OpenGroup(options, socketCount, buildSteeringProgram(workerCount, g.options.SeparateExpedited))
 }
 

@@ -19,6 +19,9 @@ type Message struct {
 	AddressIndex int
 	// DSCP is for the IP header of a sent message.
 	DSCP uint8
+	// UsesPathMTU fragments a sent message to the MTU from ICMPv6 errors, for a protocol without size probes.
+	// It has no effect with Options.IsClient or Options.AllowsMissing.
+	UsesPathMTU bool
 	// Age is the time from a message's arrival until Receive returned. It is never negative, and it
 	// is 0 across a step of the wall clock.
 	Age time.Duration

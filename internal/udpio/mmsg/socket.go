@@ -33,6 +33,8 @@ type Message struct {
 	HopLimit uint8
 	// DSCP is for the IP header of a sent message.
 	DSCP uint8
+	// UsesPathMTU has the kernel fragment a sent message to the path MTU. It needs Options.LearnsPathMTU.
+	UsesPathMTU bool
 }
 
 // Options describes a socket.
@@ -49,6 +51,8 @@ type Options struct {
 	Offload bool
 	// PacketInfo fills Message.Local in received messages.
 	PacketInfo bool
+	// LearnsPathMTU makes an IPv6 group of OpenGroup accept "packet too big". IPv4 needs no path MTU, because routers fragment.
+	LearnsPathMTU bool
 	// BufferSize is the size of each kernel buffer. Without CAP_NET_ADMIN the kernel caps it at
 	// net.core.rmem_max and wmem_max. 0 keeps the default.
 	BufferSize int
@@ -60,6 +64,8 @@ type Socket struct {
 	options    Options
 	binding    atomic.Pointer[binding]
 	canSegment atomic.Bool
+	// pathMTUSocket is nil, or the group's socket that fragments to the path MTU. It receives nothing.
+	pathMTUSocket *Socket
 	// kernelOverflowCount wraps, and restarts with Rebind.
 	kernelOverflowCount atomic.Uint32
 	overflowCount       atomic.Uint64
@@ -86,7 +92,10 @@ func OpenGroup(options Options, socketCount int, steering []bpf.Instruction) ([]
 	if err != nil {
 		return nil, err
 	}
-	sockets := []*Socket{first}
+	sockets, receiverCount := []*Socket{first}, socketCount
+	if options.LearnsPathMTU && first.isIPv6() {
+		socketCount++
+	}
 	if socketCount > 1 {
 		err = first.setOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	}
@@ -100,13 +109,27 @@ func OpenGroup(options Options, socketCount int, steering []bpf.Instruction) ([]
 	if err == nil && socketCount > 1 {
 		err = first.attachSteering(steering)
 	}
+	if err == nil && socketCount > receiverCount {
+		err = setPathMTUSocket(sockets[:receiverCount], sockets[receiverCount])
+	}
 	if err != nil {
 		for _, socket := range sockets {
 			socket.Close()
 		}
 		return nil, fmt.Errorf("open %d sockets on %s: %w", socketCount, options.Address, err)
 	}
-	return sockets, nil
+	return sockets[:receiverCount], nil
+}
+
+// setPathMTUSocket exists because the mode of MTU discovery is per socket, not per message. Any socket of the
+// group may get the ICMP error. With IPV6_PMTUDISC_PROBE it caches that MTU, but neither uses it nor fragments.
+func setPathMTUSocket(receivers []*Socket, pathMTUSocket *Socket) error {
+	err := pathMTUSocket.setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_WANT)
+	for _, socket := range receivers {
+		socket.pathMTUSocket = pathMTUSocket
+		err = errors.Join(err, socket.setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE))
+	}
+	return err
 }
 
 func openSocket(options Options, reusePort bool) (*Socket, error) {
@@ -221,6 +244,14 @@ func (s *Socket) LocalAddress() netip.AddrPort { return s.binding.Load().address
 // OverflowCount returns how many messages the kernel had dropped at the full receive buffer when
 // it queued the last message that was read.
 func (s *Socket) OverflowCount() uint64 { return s.overflowCount.Load() }
+
+// Close releases the socket, and the pathMTUSocket of its group.
+func (s *Socket) Close() error {
+	if s.pathMTUSocket != nil {
+		s.pathMTUSocket.Close()
+	}
+	return s.descriptor.Close()
+}
 
 // descriptor is a file descriptor that cannot be closed, and so reused, during a system call.
 type descriptor struct {

@@ -27,6 +27,9 @@ func (w *Writer) Add(socket *Socket, message *Message) {
 		w.failedCount++
 		return
 	}
+	if message.UsesPathMTU && socket.pathMTUSocket != nil {
+		socket = socket.pathMTUSocket
+	}
 	if !message.isGSOBatch() || socket.canSegment.Load() {
 		w.enqueue(socket, message)
 		return
@@ -91,26 +94,30 @@ func (w *Writer) sendQueued() {
 			// The cause may be the MTU, the device or the IPsec policy of this one route.
 			w.sendUnsegmented(index)
 		default:
-			w.countFailure(errno)
+			w.handleSendError(index, errno)
 		}
 		index += max(sentCount, 1)
 	}
 	w.queuedCount = 0
 }
 
-// countFailure leaves out a destination without a route. That is a path that is down, and no fault of the node.
-func (w *Writer) countFailure(errno unix.Errno) {
-	if errno != unix.ENETUNREACH && errno != unix.EHOSTUNREACH && errno != unix.EADDRNOTAVAIL {
+// handleSendError fragments a datagram that exceeds the interface's MTU, or counts the failure.
+func (w *Writer) handleSendError(index int, errno unix.Errno) (isSent bool) {
+	if errno == unix.EMSGSIZE && w.socket.pathMTUSocket != nil {
+		_, errno = w.socket.pathMTUSocket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), 1)
+	}
+	// A destination without a route is a path that is down, and no fault of the node.
+	if errno != 0 && errno != unix.ENETUNREACH && errno != unix.EHOSTUNREACH && errno != unix.EADDRNOTAVAIL {
 		w.failedCount++
 	}
+	return errno == 0
 }
 
 func (w *Writer) sendUnsegmented(index int) {
 	message := &w.messages[index]
 	for message.Data = range slices.Chunk(message.Data, message.SegmentSize) {
 		w.encodeHeader(index)
-		if _, errno := w.socket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), 1); errno != 0 {
-			w.countFailure(errno)
+		if _, errno := w.socket.call(unix.SYS_SENDMMSG, unsafe.Pointer(&w.headers[index]), 1); errno != 0 && !w.handleSendError(index, errno) {
 			return // The destination is at fault, not GSO.
 		}
 	}
