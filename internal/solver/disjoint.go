@@ -139,18 +139,23 @@ func (s *searcher) placeSecondCopies(placements []*placement) {
 // findBackups returns routes that share no transit PoP with primary or with each other. They name
 // no provider, so a provider outage changes none of them. If one provider's outage would break
 // them all, a further route avoids that provider. Without any disjoint route, each transit PoP and each
-// hop of primary gets a backup that avoids it. It returns previous itself if it is still good.
+// hop of primary gets a backup that avoids it. Where only a route through a drained PoP survives one of these
+// failures, that comes last. It returns previous itself if it is still good.
 func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []wire.SegmentList {
 	q := s.newDisjointQuery(primary)
 	q.excludeDirect = primary.hopCount == 1
 	excludedPoPs := append(make([]uint16, 0, (backupCount+1)*maxHops), q.excludedPoPs...)
 	backups := make([]wire.SegmentList, 0, backupCount)
+	var unansweredQueries []query
 	findNextBackup := func(q query) hopList {
 		var list hopList
 		if len(backups) < len(previous) {
 			list = s.decodeList(previous[len(backups)])
 		}
-		return s.keepOrFindRoute(list, q)
+		if list = s.keepOrFindRoute(list, q); list.isEmpty() {
+			unansweredQueries = append(unansweredQueries, q)
+		}
+		return list
 	}
 	requiredProviders := s.findRequiredProviders(primary, 1<<wire.MaxProviders-1)
 	for range backupCount {
@@ -164,7 +169,9 @@ func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []
 		q.excludeDirect = q.excludeDirect || list.hopCount == 1
 		requiredProviders = s.findRequiredProviders(&list, requiredProviders)
 	}
-	if len(backups) == 0 && primary.hopCount > 1 {
+	if len(backups) > 0 {
+		unansweredQueries = nil
+	} else if primary.hopCount > 1 {
 		var lists []hopList
 		for _, partial := range s.listSingleFailureQueries(primary) {
 			if slices.ContainsFunc(lists, func(list hopList) bool { return s.satisfies(&list, &partial) }) {
@@ -179,6 +186,16 @@ func (s *searcher) findBackups(primary *hopList, previous []wire.SegmentList) []
 		q.excludedPoPs, q.excludeDirect, q.excludedProviders = nil, false, requiredProviders&-requiredProviders
 		if list := findNextBackup(q); !list.isEmpty() {
 			backups = append(backups, s.encodeList(&list))
+		}
+	}
+	var lastResorts []hopList
+	for _, relaxed := range unansweredQueries {
+		relaxed.costLimit = infiniteCost
+		if slices.ContainsFunc(lastResorts, func(list hopList) bool { return s.satisfies(&list, &relaxed) }) {
+			continue
+		}
+		if list := findNextBackup(relaxed); !list.isEmpty() && slices.ContainsFunc(list.transitPoPs(), func(pop uint16) bool { return s.PoPs[pop].Drained }) {
+			lastResorts, backups = append(lastResorts, list), append(backups, s.encodeList(&list).RemoveProviders())
 		}
 	}
 	if slices.Equal(backups, previous) {

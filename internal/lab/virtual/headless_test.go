@@ -37,6 +37,28 @@ func TestFlowsFindTwoTransitPoPsWithoutTheController(t *testing.T) {
 	}
 }
 
+func TestDrainedTransitPoPIsTheLastResortWithoutTheController(t *testing.T) {
+	for name, failedPaths := range map[string]string{"direct link": "from: p0, to: p2", "provider": "providers: [a]"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 3042, siteCount: 3, pathsFile: writeDelayPaths(t, [][]int{{}, {10}, {10, 10}})}, func(b *backbone) {
+				b.network.applyFault("{action: set_paths, from: p0, to: p2, providers: [b], down: true}")
+				b.assignSitePoPs([][]int{{0}, {2}})
+				var flows []*flow
+				for _, kind := range []trafficKind{voice, large, backup} {
+					flows = append(flows, b.startFlow(kind, 0, 1), b.startFlow(kind, 1, 0))
+				}
+				b.setDrained(1, true)
+				time.Sleep(2 * recoveryLimit)
+				b.isHeadless.Store(true)
+				b.assertMaxGap(observeFlows(flows, 10*time.Second, func() {
+					b.network.applyFault("{action: set_paths, " + failedPaths + ", down: true}")
+				}), recoveryLimit)
+			})
+		})
+	}
+}
+
 func TestOneWayBackboneWithoutTheController(t *testing.T) {
 	for _, restarts := range []bool{true, false} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {

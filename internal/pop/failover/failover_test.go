@@ -35,7 +35,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{Tracker: NewTracker(ingress), now: time.Hour, table: &route.Table{
-		Ingress: ingress,
+		Ingress: ingress, TransitPoPs: []wire.PoPID{backupTransit},
 		Entries: []route.Entry{{Egress: egress, Class: class, Routes: []route.Route{{Segments: primary}}, Backups: []wire.SegmentList{backup}}},
 	}}
 	for _, pop := range []wire.PoPID{primaryTransit, backupTransit, egress} {
@@ -309,4 +309,15 @@ func TestCorrelatedAlarmsStartASearchThatEndsWithTheFirstReply(t *testing.T) {
 	assert.Equal(t, working, f.selectCopies()[0].Segments)
 	f.answerProbesAfter(0)
 	assert.Equal(t, f.table.Entries[0].Routes[0].Segments, f.selectCopies()[0].Segments)
+}
+
+func TestBackupThroughADrainedPoPWaitsUntilAllOtherRoutesHaveFailed(t *testing.T) {
+	f := newFixture()
+	f.table.TransitPoPs = nil
+	assert.Equal(t, direct, f.selectCallRoutes().Routes[0].Alternative.Segments)
+	f.SetNeighbor(f.now, primaryTransit, failedNeighbor)
+	assert.Equal(t, direct, f.selectCopies()[0].Segments)
+	assert.NotEqual(t, backup, f.selectCallRoutes().Routes[0].Alternative.Segments)
+	f.SetNeighbor(f.now, egress, failedNeighbor)
+	assert.Equal(t, backup, f.selectCopies()[0].Segments)
 }

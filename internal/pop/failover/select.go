@@ -2,6 +2,7 @@ package failover
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -111,7 +112,9 @@ func (s *selector) selectCandidate(best Candidate, excluded wire.SegmentList) Ca
 		}
 	}
 	for _, backup := range s.entry.Backups {
-		consider(backup)
+		if !s.isLastResort(backup) {
+			consider(backup)
+		}
 	}
 	for _, sibling := range s.entry.Routes {
 		consider(sibling.Segments)
@@ -122,7 +125,25 @@ func (s *selector) selectCandidate(best Candidate, excluded wire.SegmentList) Ca
 			consider(detour)
 		}
 	}
+	if best.rank < health.Unresponsive && excluded.Len() == 0 {
+		for _, backup := range s.entry.Backups {
+			if s.isLastResort(backup) {
+				consider(backup)
+			}
+		}
+	}
 	return best
+}
+
+// isLastResort reports whether backup crosses a drained PoP that the first planned route avoids.
+func (s *selector) isLastResort(backup wire.SegmentList) bool {
+	for _, segment := range backup[1 : backup.Len()-1] {
+		_, isUndrained := slices.BinarySearch(s.table.TransitPoPs, segment.PoP())
+		if !isUndrained && !slices.ContainsFunc(s.entry.Routes[0].Segments[:], func(planned wire.Segment) bool { return planned.PoP() == segment.PoP() }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *selector) evaluatePlanned(list wire.SegmentList, service wire.Service) Candidate {
