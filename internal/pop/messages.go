@@ -180,9 +180,6 @@ func (w *worker) handleMemberMessage(sender *memberLink, encoded []byte) drop.Re
 	if sender.pop != &w.node.siblings {
 		return drop.WrongRole
 	}
-	if wire.ParseMessageType(encoded) == wire.MessageSitePacket {
-		return w.handleSiblingSitePacket(sender, encoded)
-	}
 	if isUsageMessage(encoded) {
 		return w.handleUsageMessage(wire.MemberID{PoP: w.node.id, Index: sender.index}, encoded)
 	}

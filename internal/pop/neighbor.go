@@ -49,6 +49,8 @@ type memberLink struct {
 	verifiedAt atomic.Int64
 	// lostRouterListBootID is 0, or 1 plus the boot ID with which the member last sent a wire.LostRouterList.
 	lostRouterListBootID atomic.Uint64
+	// unmarkedListBootID is the same for a wire.RouterList without sealingMarker.
+	unmarkedListBootID atomic.Uint64
 	// loads is for a member of this PoP.
 	loads receivedLoads
 	// relayedResponse is the last handshake response that was sent on untested routes.

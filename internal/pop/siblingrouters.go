@@ -1,7 +1,9 @@
 package pop
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,13 +16,16 @@ import (
 )
 
 // A WireGuard router has a tunnel to one member only. That member lists it to the others, which hand it
-// the site's packets over the LAN. No other customer packet crosses two members of a PoP.
+// the site's packets over the LAN.
 
 const (
 	routerListInterval = time.Second
 	routerListLifetime = 4 * routerListInterval
 	// routerListSize fits a datagram on an MTU-limited path.
 	routerListSize = 800
+	// sealingMarker ends each list to a sibling, and tells it that the sender opens sealed site packets. Version
+	// 0.2.0 ignores it as an unknown site.
+	sealingMarker wire.SiteID = 0
 )
 
 // routerTunnel leads to a WireGuard router.
@@ -50,7 +55,11 @@ func (*siblingTunnel) GetLocalIndex() int { return -1 }
 
 func (*siblingTunnel) Close() {}
 
+// SendPacket is only for an owner of version 0.2.0, which accepts no sealed packet from a sibling.
 func (t *siblingTunnel) SendPacket(packet []byte) drop.Reason {
+	if !t.owner.needsCleartextPackets() {
+		return drop.SiteUnreachable
+	}
 	value := append(wire.AppendMessage(nil, wire.RouterPacket{Site: t.site}), packet...)
 	t.worker.submitTask(func() {
 		provider := t.owner.peer.Selection().SelectProvider(wire.AnyProvider, 0)
@@ -70,7 +79,7 @@ func (s *attachedSite) findOwnTunnel() (tunnel *wireguard.Tunnel) {
 // findTunnelOwner returns the sibling that has the site's router, unless that runs version 0.2.0. s may be nil.
 func (s *attachedSite) findTunnelOwner() *memberLink {
 	if s != nil {
-		if tunnel, ok := s.tunnel.(*siblingTunnel); ok && tunnel.owner.supportsSitePackets() {
+		if tunnel, ok := s.tunnel.(*siblingTunnel); ok && !tunnel.owner.needsCleartextPackets() {
 			return tunnel.owner
 		}
 	}
@@ -81,6 +90,13 @@ func (s *attachedSite) findTunnelOwner() *memberLink {
 func (l *memberLink) supportsSitePackets() bool {
 	keys := l.peer.CurrentSession()
 	return keys != nil && l.lostRouterListBootID.Load() == 1+uint64(keys.Remote.BootID)
+}
+
+// needsCleartextPackets reports whether the current run of the member has sent a wire.RouterList without
+// sealingMarker. Neither a lost message nor a restart can make it true.
+func (l *memberLink) needsCleartextPackets() bool {
+	keys := l.peer.CurrentSession()
+	return keys != nil && l.unmarkedListBootID.Load() == 1+uint64(keys.Remote.BootID)
 }
 
 // announceRouters also removes the routers that no member lists any more, and those whose site has moved. The
@@ -147,7 +163,7 @@ func parseSiteIDs(list []byte) (ids []wire.SiteID, ok bool) {
 // submitRouterList sends list to each sibling, also if it is empty.
 func (w *worker) submitRouterList(message wire.Message, list []byte) {
 	for start := 0; start == 0 || start < len(list); start += routerListSize {
-		part := list[start:min(start+routerListSize, len(list))]
+		part := appendSiteID(slices.Clip(list[start:min(start+routerListSize, len(list))]), sealingMarker)
 		for sibling := range w.node.siblings.allLinks {
 			w.submitTask(func() { w.sendDirectMessage(sibling.peer, message, part) })
 		}
@@ -179,6 +195,9 @@ func (n *Node) detachSiblingRouter(owner *memberLink, id wire.SiteID) {
 }
 
 func (w *worker) handleRouterList(sender *memberLink, list []byte) drop.Reason {
+	if keys := sender.peer.CurrentSession(); keys != nil && !bytes.HasSuffix(list, appendSiteID(nil, sealingMarker)) {
+		sender.unmarkedListBootID.Store(1 + uint64(keys.Remote.BootID))
+	}
 	return w.applyRouterList(sender, list, w.node.attachSiblingRouter)
 }
 

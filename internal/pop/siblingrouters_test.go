@@ -14,6 +14,7 @@ import (
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/config"
+	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
 	"vasterline.dev/vasterline/internal/wire"
@@ -70,5 +71,21 @@ func TestRouterListOutlastsConfigurationUpdate(t *testing.T) {
 		node.configMutex.Unlock()
 		synctest.Wait()
 		assert.Equal(t, health.Healthy, node.sites.find(routerSiteID).getState())
+	})
+}
+
+// Only a tunnel without an owner gets wire.RouterPacket, which is not encrypted.
+func TestOnlyAListOfVersion020SelectsCleartextPackets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startSiblings(t)
+		routerSite{&attachedSite{id: routerSiteID}, nodes[0].workers[0]}.HandleConnectedRouter()
+		time.Sleep(time.Millisecond)
+		site := nodes[1].sites.find(routerSiteID)
+		assert.NotNil(t, site.findTunnelOwner())
+		assert.Equal(t, drop.SiteUnreachable, site.tunnel.SendPacket(nil))
+
+		nodes[1].workers[0].handleRouterList(nodes[1].siblings.findLink(0), appendSiteID(nil, routerSiteID))
+		assert.Nil(t, site.findTunnelOwner())
+		assert.Equal(t, drop.None, site.tunnel.SendPacket(nil))
 	})
 }

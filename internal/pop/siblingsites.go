@@ -9,9 +9,7 @@ import (
 
 	"vasterline.dev/vasterline/internal/drop"
 	"vasterline.dev/vasterline/internal/health"
-	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/link"
-	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -212,31 +210,5 @@ func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket,
 	if sibling == nil {
 		return w.deliverPacket(attached, delivery, packet)
 	}
-	w.counters[stageTransit].add(len(packet.Data))
-	hop := mesh.Hop{
-		Peer: sibling.peer, Provider: sibling.peer.Selection().SelectProvider(wire.AnyProvider, 0),
-		IsTraffic: true, IsExpedited: delivery.Treatment&wire.TreatmentExpedited != 0,
-	}
-	value := w.BeginRecord(hop, wire.RecordMessage, wire.SitePacketSize+packet.Size())
-	delivery.Encode(value)
-	packet.Encode(value[wire.SitePacketSize:])
-	w.EndRecord()
-	return drop.None
-}
-
-// handleSiblingSitePacket delivers a packet that sender has checked. It never passes it on to a third member.
-func (w *worker) handleSiblingSitePacket(sender *memberLink, encoded []byte) drop.Reason {
-	var delivery wire.SitePacket
-	var packet wire.Packet
-	if !delivery.Decode(encoded) || !packet.Decode(encoded[wire.SitePacketSize:]) || !ippacket.Parse(packet.Data, &w.flow) {
-		return drop.MalformedPacket
-	}
-	site := w.node.sites.find(delivery.Site)
-	if site.findTunnelOwner() != nil {
-		return drop.SiteUnreachable
-	}
-	if site == nil && w.isNoticeDue(noticeSiteQuery, 1+uint32(sender.index), uint32(delivery.Site)) { // Its queries get no reply.
-		w.sendDirectSiteMessage(sender.peer, delivery.Site, wire.SiteReply{Site: delivery.Site, Fault: health.ReportedDown})
-	}
-	return w.deliverPacket(site, delivery, packet)
+	return w.sendSiblingSitePacket(sibling, delivery, packet)
 }

@@ -8,10 +8,12 @@ import (
 	"vasterline.dev/vasterline/internal/wire"
 )
 
-// handleRouted processes a record from another PoP.
+// handleRouted processes a record from another PoP or a sibling.
 func (w *worker) handleRouted(sender *memberLink, value []byte) drop.Reason {
 	header, payload, ok := wire.ParseRouteHeader(value)
 	switch {
+	case ok && sender.pop == &w.node.siblings:
+		return w.openSiblingPayload(sender, header, payload)
 	case !ok || len(payload) > wire.DestinationSize+wire.MaxTaggedPacketSize+wire.TagSize:
 		return drop.Malformed
 	case !w.validateSegments(sender.pop, header):
