@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,10 +11,11 @@ import (
 // An outage leaves a counter gap on every path, which is no reason to avoid any of them.
 func TestOutageLeavesNoPathLossy(t *testing.T) {
 	t.Parallel()
-	for _, duration := range []time.Duration{50 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
-		t.Run(duration.String(), func(t *testing.T) {
+	for index := range 6 {
+		duration, popCount := []time.Duration{50 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second}[index%3], []int{6, 8}[index/3]
+		t.Run(fmt.Sprint(duration, " with ", popCount, " PoPs"), func(t *testing.T) {
 			t.Parallel()
-			runBackbone(t, backboneOptions{seed: 1, popCount: 8}, func(b *backbone) {
+			runBackbone(t, backboneOptions{seed: 1, popCount: popCount}, func(b *backbone) {
 				b.startRandomCalls(voice, 8)
 				b.startMesh(trafficKind{0, 500 * time.Millisecond, 64})
 				undo := b.network.applyFault("{action: set_paths, providers: [a], down: true}")

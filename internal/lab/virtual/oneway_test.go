@@ -17,8 +17,9 @@ events:
 `
 	for direction, selector := range map[string]string{"sends": "to: iad", "receives": "from: iad"} {
 		for name, events := range map[string]string{
-			"restart": "- {at: 4s, for: 1s, action: kill, pop: iad}",
-			"loss":    "- {at: 4s, action: set_paths, providers: a, loss_percent: 4}",
+			"restart":    "- {at: 4s, for: 1s, action: kill, pop: iad}",
+			"loss":       "- {at: 4s, action: set_paths, providers: a, loss_percent: 4}",
+			"loss at it": "- {at: 4s, action: set_paths, from: iad, providers: a, loss_percent: 4}",
 			"provider outage without a controller": `
 - {at: 3s, action: partition, pops: all}
 - {at: 4s, action: set_paths, providers: [a, b, d], down: true}`,
