@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/report"
 	"vasterline.dev/vasterline/internal/lab/scenario"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 var testWrite = newInterval(10, 10.1)
@@ -93,6 +96,26 @@ func TestUnboundPoPThatASiteCannotReachExcusesNothing(t *testing.T) {
 	f.addFault(t, newInterval(2, 99), "{action: partition, pops: p1}", "{action: set_paths, from: p1, down: true}", "{action: set_access, pop: p1, down: true}")
 	f.addConstantFlow(scenario.ClassBulk, outcome{path: newPath(0, 0, 2)}).Source = 1
 	assert.Zero(t, f.checkRun(t, report.NoMisdelivery).Exemptions[report.UnreachableChange])
+}
+
+// The flow's members have no LAN, and lose 5% to everything else. Their siblings reach the controller.
+func TestChangeBindsNoMemberWithoutARouteToIt(t *testing.T) {
+	f := newFixture()
+	f.Network.PoPs[0].MemberCount, f.Network.PoPs[2].MemberCount = 2, 2
+	f.Run.Timeline.Restrictions = []evidence.Restriction{{Site: 2, IsDenied: true, Interval: testWrite}}
+	var faults []string
+	for _, pop := range []string{"p0", "p2"} {
+		prefix := "{action: set_member, member: 1, pop: " + pop
+		faults = append(faults, prefix+", lan: true, down: true}", prefix+", loss_percent: 5}")
+	}
+	f.addFault(t, newInterval(2, 99), faults...)
+	f.addConstantFlow(scenario.ClassBulk, outcome{path: newPath(0, 0, 2), editStamp: func(_ int, stamp *wire.Stamp) {
+		stamp.IngressMember, stamp.EgressMember = 1, 1
+	}})
+	result := f.recordAndCheck()
+	knownbug.ExpectFailure(t, "journal/bug-lab-false-verdicts.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.Zero(t, result.Packets.Misdelivered)
+	})
 }
 
 func TestResumedPoPMustNotMisdeliverItsQueue(t *testing.T) {

@@ -151,7 +151,11 @@ func (f *fixture) forwardCopy(stamp wire.Stamp, sequence int, clock time.Duratio
 		for range hopIndex {
 			header.AdvanceIndex()
 		}
-		f.observer.ObserveDatagram(&evidence.Datagram{Link: hop, Payload: payload, Time: clock})
+		datagram := evidence.Datagram{Link: hop, Payload: payload, Time: clock}
+		if stamp.Segments.Len() == 2 {
+			datagram.SourceMember, datagram.DestinationMember = int(stamp.IngressMember), int(stamp.EgressMember)
+		}
+		f.observer.ObserveDatagram(&datagram)
 		clock += f.getPath(hop.Source, hop.Destination, hop.Provider).Delay
 	}
 	return clock
