@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -21,10 +22,8 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 	secondMember := s.node.secondMember.Load()
 	switch {
 	case active.getPeer().Selection().State() == health.Down:
-		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
-		if other := s.node.standby.Load(); other != nil && other != active {
-			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
-		}
+		s.sendOneWayCopies(active, treatment, packet)
+		return
 	case standby != nil && treatment&wire.TreatmentExclusive == wire.TreatmentExclusive && active.supportsPins.Load() && !standby.peers.IsUnresponsive():
 		s.sendCopy(standby, treatment&^wire.StandbyTreatments|wire.TreatmentFallback, packet)
 		treatment |= wire.TreatmentSecondCopy
@@ -47,7 +46,38 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 	s.sendCopy(active, treatment, packet)
 }
 
+// sendOneWayCopies applies while no PoP answers. The line may still work outbound, but only one PoP may have kept
+// its session, and a provider may fail unnoticed. So the copies cover both PoPs and two providers.
+func (s *sender) sendOneWayCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
+	var used link.ProviderSet
+	isDuplicated := treatment&wire.TreatmentDuplicated != 0 // Such a packet takes two providers to each recipient.
+	sendNextCopy := func(recipient *popLink, copyNumber uint8, treatment wire.Treatment) {
+		if isDuplicated {
+			s.sendCopy(recipient, treatment, packet)
+		} else {
+			used.Add(s.SendOnDownLink(&recipient.peers, copyNumber, s.adaptTreatment(recipient, treatment, &packet), packet))
+		}
+	}
+	if other := s.node.standby.Load(); other != nil && other != active {
+		s.tagDivergentCopies(&packet)
+		sendNextCopy(other, 0, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy)
+	}
+	mayAddProvider := !isDuplicated && active.getPeer().Selection().GetBestProviders().Len() > 1
+	if mayAddProvider {
+		s.TagPacket(&packet)
+	}
+	sendNextCopy(active, 0, treatment)
+	if mayAddProvider && used.Len() == 1 {
+		sendNextCopy(active, 1, treatment)
+	}
+}
+
 func (s *sender) sendCopy(recipient *popLink, treatment wire.Treatment, packet wire.Packet) {
+	s.SendOnUplinks(&recipient.peers, s.adaptTreatment(recipient, treatment, &packet), packet)
+}
+
+// adaptTreatment sets the flags that depend on the version of recipient.
+func (s *sender) adaptTreatment(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) wire.Treatment {
 	switch {
 	case !recipient.supportsPins.Load(): // It would answer an unknown flag with a hint.
 		treatment &^= wire.TreatmentFallback
@@ -56,14 +86,18 @@ func (s *sender) sendCopy(recipient *popLink, treatment wire.Treatment, packet w
 	default:
 		treatment |= wire.TreatmentSupportsPins
 	}
-	s.SendOnUplinks(&recipient.peers, treatment, packet)
+	return treatment
 }
 
 func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) {
+	s.tagDivergentCopies(packet)
+	s.sendCopy(recipient, treatment, *packet)
+}
+
+func (s *sender) tagDivergentCopies(packet *wire.Packet) {
 	s.TagPacket(packet)
 	packet.Tag = packet.Tag.AddPin(s.pin.pin)
 	packet.Tag.IsDivergent = true
-	s.sendCopy(recipient, treatment, *packet)
 }
 
 // findWorkingStandby returns nil if there is none other than active.
