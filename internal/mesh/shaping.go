@@ -138,7 +138,7 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) (isDue, isDropp
 	defer queue.mutex.Unlock()
 	var flow ippacket.Flow
 	ippacket.Parse(record.Data, &flow)
-	value := queue.PushEntry(w.now, record.Size(), flow.Label(0))
+	value := queue.PushEntry(w.now, record.Size(), flow.Label(0), flow.DSCP)
 	if value == nil {
 		w.node.Drops.Add(drop.RateLimit, 1)
 		return false, true

@@ -25,8 +25,8 @@ const (
 	// maxPacketAge discards what a pause has held, because it may have been forbidden since.
 	maxPacketAge = time.Second
 
-	// An entry is its time (8 bytes), its size (2), its flow label (4) and its value.
-	entryHeaderSize = 14
+	// An entry is its time (8 bytes), its size (2), its flow label (4), its DSCP (1) and its value.
+	entryHeaderSize = 15
 )
 
 // Queue is a paced FIFO that drops at its tail, but only from flows that hold at least an equal share of it. It is not safe for concurrent use. The zero value has no rate limit.
@@ -43,6 +43,8 @@ type Queue struct {
 	// flowSizes holds the queued bytes of each flow label that has any. In a smaller hash table, a
 	// sparse flow would be dropped for as long as it shares a slot with a heavy one.
 	flowSizes map[uint32]int32
+	// dscpSizes holds the queued bytes of each DSCP. It stands for the class, which an edge does not know.
+	dscpSizes [64]int32
 }
 
 // SetRate sets the rate of the line, in bits per second.
@@ -88,26 +90,27 @@ func (q *Queue) getSize() int { return len(q.front) - q.frontOffset + len(q.back
 
 // PushEntry returns the space for a value, which the caller fills before the next call. It returns nil if the queue is
 // full for flowLabel. Plain tail drop would find it full for every packet of a periodic flow with the wrong phase.
-func (q *Queue) PushEntry(now time.Duration, valueSize int, flowLabel uint32) []byte {
+func (q *Queue) PushEntry(now time.Duration, valueSize int, flowLabel uint32, dscp uint8) []byte {
 	flowSize, entrySize := int(q.flowSizes[flowLabel]), entryHeaderSize+valueSize
-	if q.getSize() >= q.getSizeLimit(flowSize, entrySize) {
+	if q.getSize() >= q.getSizeLimit(flowSize, int(q.dscpSizes[dscp]), entrySize) {
 		return nil
 	}
 	if q.flowSizes == nil {
 		q.flowSizes = map[uint32]int32{}
 	}
 	q.flowSizes[flowLabel] = int32(flowSize + entrySize)
+	q.dscpSizes[dscp] += int32(entrySize)
 	q.back = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(q.back, uint64(now)), uint16(valueSize))
-	q.back = binary.BigEndian.AppendUint32(q.back, flowLabel)
+	q.back = append(binary.BigEndian.AppendUint32(q.back, flowLabel), dscp)
 	start := len(q.back)
 	q.back = slices.Grow(q.back, valueSize)[:start+valueSize]
 	return q.back[start:]
 }
 
-// getSizeLimit returns the size at which the queue refuses an entry of a flow that has flowSize bytes queued.
-func (q *Queue) getSizeLimit(flowSize, entrySize int) int {
+// getSizeLimit returns the size at which the queue refuses an entry of a flow that has flowSize bytes queued, and its DSCP dscpSize.
+func (q *Queue) getSizeLimit(flowSize, dscpSize, entrySize int) int {
 	switch sizeLimit := cmp.Or(q.maxSize, minQueueSize); {
-	case (flowSize+entrySize)*len(q.flowSizes) <= sizeLimit:
+	case (flowSize+entrySize)*len(q.flowSizes) <= sizeLimit, flowSize <= entrySize && dscpSize < sizeLimit/2:
 		return sizeLimit + sizeLimit/2
 	case flowSize == 0: // With more flows than entries, these would fill the whole margin.
 		return sizeLimit + sizeLimit/4
@@ -128,6 +131,7 @@ func (q *Queue) PopEntry(now time.Duration) (value []byte, isStale bool) {
 	entry := q.front[q.frontOffset:]
 	value = entry[entryHeaderSize:][:binary.BigEndian.Uint16(entry[8:])]
 	q.frontOffset += entryHeaderSize + len(value)
+	q.dscpSizes[entry[14]] -= int32(entryHeaderSize + len(value))
 	flowLabel := binary.BigEndian.Uint32(entry[10:])
 	if flowSize := q.flowSizes[flowLabel] - int32(entryHeaderSize+len(value)); flowSize > 0 {
 		q.flowSizes[flowLabel] = flowSize

@@ -21,7 +21,7 @@ func TestQueuePacesInOrderWithoutAllocating(t *testing.T) {
 	now, pushedCount, poppedCount := time.Hour, uint32(0), uint32(0)
 	allocationCount := testing.AllocsPerRun(1, func() {
 		for end := now + time.Second; now < end; now = queue.GetReleaseTime(now) {
-			for value := queue.PushEntry(now, valueSize, 0); value != nil; value = queue.PushEntry(now, valueSize, 0) {
+			for value := queue.PushEntry(now, valueSize, 0, 0); value != nil; value = queue.PushEntry(now, valueSize, 0, 0) {
 				binary.BigEndian.PutUint32(value, pushedCount)
 				pushedCount++
 			}

@@ -38,7 +38,7 @@ func (s slowdowns) measureShedShare(offeredBps float64) float64 {
 		}
 		delay = max(delay+time.Duration((1-speed)*float64(step)), 0)
 		for range int(packetsPerStep) {
-			if queue.PushEntry(now, packetSize, 0) == nil {
+			if queue.PushEntry(now, packetSize, 0, 0) == nil {
 				shedCount++
 			}
 		}

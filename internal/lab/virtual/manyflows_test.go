@@ -15,6 +15,7 @@ type manyFlowsCase struct {
 	source, destination, packetSize int
 	hasCall                         bool
 	declaredMbps                    float64
+	dscp                            uint8
 }
 
 func (c manyFlowsCase) observeSparseFlows(t *testing.T) (outcomes []outcome) {
@@ -24,7 +25,7 @@ func (c manyFlowsCase) observeSparseFlows(t *testing.T) (outcomes []outcome) {
 			b.startFlow(voice, c.source, c.destination)
 		}
 		b.startFlows(trafficKind{backup.dscp, 250 * time.Millisecond, 1200}, 200, c.source, c.destination)
-		flows := b.startFlows(trafficKind{0, sparse.interval, c.packetSize}, 20, c.source, c.destination)
+		flows := b.startFlows(trafficKind{c.dscp, sparse.interval, c.packetSize}, 20, c.source, c.destination)
 		time.Sleep(2 * time.Second)
 		b.network.applyFault("{action: set_uplink, pop: iad, capacity_mbps: 2}", iad)
 		time.Sleep(stableTime)
@@ -40,7 +41,10 @@ func assertSparseFlowsSurvive(t require.TestingT, outcomes []outcome) {
 }
 
 func TestSparseFlowsSurviveManyBulkFlowsOnALine(t *testing.T) {
-	for name, testCase := range map[string]manyFlowsCase{"declared upload": {iad, lhr, 200, false, 2}, "declared download": {lhr, iad, 200, false, 2}} {
+	for name, testCase := range map[string]manyFlowsCase{
+		"declared upload": {iad, lhr, 200, false, 2, 0}, "declared download": {lhr, iad, 200, false, 2, 0},
+		"large packets up": {iad, lhr, 1200, false, 2, 0}, "large packets down": {lhr, iad, 1200, false, 2, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			assertSparseFlowsSurvive(t, testCase.observeSparseFlows(t))
@@ -49,7 +53,7 @@ func TestSparseFlowsSurviveManyBulkFlowsOnALine(t *testing.T) {
 }
 
 func TestLargePacketsAndDownloadsSurviveManyBulkFlows(t *testing.T) {
-	for name, testCase := range map[string]manyFlowsCase{"large packets": {iad, lhr, 1200, false, 2}, "download with a call": {lhr, iad, 200, true, 0}} {
+	for name, testCase := range map[string]manyFlowsCase{"large packets with the DSCP of the bulk": {iad, lhr, 1200, false, 2, backup.dscp}, "download with a call": {lhr, iad, 200, true, 0, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			outcomes := testCase.observeSparseFlows(t)
