@@ -1,6 +1,6 @@
 # A move to a new bulk class, or by a class rate, drops packets
 
-**Found by** an independent model tester of traffic engineering. Open: no fix has been attempted.
+**Found by** an independent model tester of traffic engineering.
 
 **Reproduction.** Four PoPs have two providers and idle ports of 50 Mbit/s, and a `default` flow runs at 25 Mbit/s. Each case showed in 3 of 3 runs:
 
@@ -11,9 +11,11 @@
 
 If the class is created beforehand, nothing is lost.
 
-**Probable cause.** The flow starts under the bulk limit of an idle pair, until the next epoch. The [reservations](bug-policy-change-to-bulk.md) of `internal/controller/planner/reclassification.go`
-cover only classes that already have routes, and only changes of policies.
+**Cause.** The flow started under the bulk limit of an idle pair, until the next epoch. The [reservations](bug-policy-change-to-bulk.md)
+covered only classes that already had routes, and only changes of policies.
 
-**Possible fix.** Count a lower class rate as a reclassification, and plan a new bandwidth class before its revision is published.
+**Fix.** The planner plans a new bandwidth class before its revision is published. A new or lower class rate gets reservations too, and so does a change of the class that takes demoted packets.
 
-**Test.** `TestNewBulkClassOrClassRateLosesNothing` loses 50 to 100 packets of a flow of 6 Mbit/s.
+**Cost.** Such a revision reaches the PoPs up to 0.5 s later.
+
+**Test.** `TestNewBulkClassOrClassRateLosesNothing` lost 50 to 100 packets of a flow of 6 Mbit/s.

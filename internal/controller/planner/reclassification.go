@@ -16,11 +16,46 @@ import (
 func (p *Planner) recordReclassification(update *vasterlinev1.ConfigUpdate) []solver.Handover {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Since(p.reclassifiedAt) <= reservationTime/2 || !p.changesClassification(update) || !p.needsBulkReservations() {
+	p.addNewBulkClasses(update)
+	if time.Since(p.reclassifiedAt) <= reservationTime/2 || !p.changesClassification(update) && !p.changesDemotion(update) || !p.needsBulkReservations() {
 		return nil
 	}
 	p.reclassifiedAt = time.Now()
 	return []solver.Handover{solver.Reclassification}
+}
+
+// addNewBulkClasses plans the bandwidth classes that update creates before any PoP uses them, so that they can have reservations.
+func (p *Planner) addNewBulkClasses(update *vasterlinev1.ConfigUpdate) {
+	for _, object := range update.Put {
+		added := object.GetClass()
+		if isBulkClass(added) && !slices.ContainsFunc(p.config.Classes, func(class *vasterlinev1.Class) bool { return class.Id == added.Id }) {
+			p.config = p.config.apply(&vasterlinev1.ConfigUpdate{Put: []*vasterlinev1.Object{object}})
+			p.reclassifiedAt = time.Time{} // Earlier reservations omit the class.
+		}
+	}
+}
+
+func isBulkClass(class *vasterlinev1.Class) bool {
+	return class.GetObjective() == vasterlinev1.Class_BANDWIDTH
+}
+
+// changesDemotion reports whether update adds or lowers a class rate of an existing site, or changes the class that takes the excess.
+func (p *Planner) changesDemotion(update *vasterlinev1.ConfigUpdate) bool {
+	findTargetID := func(classes []*vasterlinev1.Class) uint32 {
+		if index := slices.IndexFunc(classes, isBulkClass); index >= 0 {
+			return classes[index].Id
+		}
+		return 0
+	}
+	for _, object := range update.Put {
+		before := p.sites[object.GetSite().GetId()]
+		for class, rateMbps := range object.GetSite().GetClassRatesMbps() {
+			if previousMbps := before.GetClassRatesMbps()[class]; before != nil && rateMbps > 0 && (previousMbps == 0 || rateMbps < previousMbps) {
+				return true
+			}
+		}
+	}
+	return findTargetID(p.config.Classes) != findTargetID(applyObjects(p.config.Classes, update, (*vasterlinev1.Object).GetClass))
 }
 
 // changesClassification ignores deny rules, so that no reservation delays them.
@@ -45,7 +80,7 @@ func (p *Planner) needsBulkReservations() bool {
 	}
 	for id, table := range p.snapshot.Tables {
 		for _, class := range p.config.Classes {
-			if class.Objective != vasterlinev1.Class_BANDWIDTH {
+			if !isBulkClass(class) {
 				continue
 			}
 			offeredBps := map[uint32]uint64{}
@@ -55,7 +90,8 @@ func (p *Planner) needsBulkReservations() bool {
 				}
 				offeredBps[demand.Egress] += demand.OfferedBps
 				entry := table.Find(wire.PoPID(demand.Egress), wire.ClassID(class.Id))
-				if entry != nil && entry.Routes[0].PlannedBps+offeredBps[demand.Egress] > entry.Routes[0].LimitBps {
+				isUnplanned := entry == nil && table.Find(wire.PoPID(demand.Egress), wire.ClassID(demand.Class)) != nil
+				if isUnplanned || entry != nil && entry.Routes[0].PlannedBps+offeredBps[demand.Egress] > entry.Routes[0].LimitBps {
 					return true
 				}
 			}

@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	v1 "vasterline.dev/vasterline/api/vasterline/v1"
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func TestNewBulkClassOrClassRateLosesNothing(t *testing.T) {
@@ -29,9 +27,7 @@ func TestNewBulkClassOrClassRateLosesNothing(t *testing.T) {
 				time.Sleep(stableTime)
 				outcomes := observeFlows(b.flows, stableTime, func() { applyChange(b) })
 				b.assertMaxGap(outcomes, recoveryLimit)
-				knownbug.ExpectFailure(b.t, "journal/bug-new-bulk-class.md", knownbug.Nondeterministic, func(t require.TestingT) {
-					assert.Zero(t, countLostPackets(outcomes))
-				})
+				assert.Zero(b.t, countLostPackets(outcomes))
 			})
 		})
 	}
