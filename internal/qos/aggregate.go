@@ -28,9 +28,8 @@ const (
 	shareBurst          = 50 * time.Millisecond
 	// A tenantShare admits packets up to these backlogs, which leave room for the flows within their own shares.
 	maxLatencyBurstBacklog, maxBulkBurstBacklog = 45 * time.Millisecond, 60 * time.Millisecond
-	// latencyTolerance lets a latency class exceed its limits until the next epoch. Routes are
-	// planned far enough below capacity to carry that.
-	latencyTolerance = 1.15
+	// A tenant's guaranteed rate passes a route that the shares of other tenants have filled.
+	maxGuaranteedBacklog = maxBacklog + fairBacklog
 	// prepaidDuration is how much of a route's rate a worker takes at once, so that workers seldom
 	// write to the bucket of a fast route.
 	prepaidDuration = 20 * time.Microsecond
@@ -147,7 +146,7 @@ func (r *Routes) getEnforcedRate(state *routeState) float64 {
 	if r.isBulk {
 		return state.limitBps * (1 - r.aggregate.withheldFraction)
 	}
-	return state.limitBps * latencyTolerance
+	return state.limitBps * route.LatencyTolerance
 }
 
 func (r *Routes) getMaxBacklog(f *flow) time.Duration {
@@ -200,6 +199,8 @@ type Decision struct {
 	RouteIndex int
 	// Delay is how long a bulk or flooding packet must wait to keep its route within the limit.
 	Delay time.Duration
+	// PulseDelay replaces Delay for the other packets of an aggregate with pulses. It is 0 within the tenant's guaranteed rate.
+	PulseDelay time.Duration
 	// IsExcess is set when the route is full and the packet is beyond its flow's fair share.
 	IsExcess bool
 	// IsFlooding is set on every packet of a latency flow that offers far more than its share.
@@ -223,14 +224,21 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 
 	isFlooding := !r.isBulk && f.isFlooding.Load()
 	if isFlooding { // It travels as bulk, which has no tolerance.
-		packet.WireBytes = int(float64(packet.WireBytes) * latencyTolerance)
+		packet.WireBytes = int(float64(packet.WireBytes) * route.LatencyTolerance)
 	}
 	state := r.states[index]
 	divisor := float64(math.Float32frombits(state.backlogDivisor.Load()))
 	backlog := time.Duration(float64(state.bucket.GetBacklog(now)) / divisor)
-	isWithinShare := backlog < fairBacklog/2 || r.takeShare(now, backlog, f, packet.WireBytes)
-	if backlog > fairBacklog && !isWithinShare {
-		return Decision{RouteIndex: index, IsExcess: true, IsFlooding: isFlooding}
+	decision := Decision{RouteIndex: index, IsFlooding: isFlooding}
+	if backlog >= fairBacklog/2 {
+		isGuaranteed := !r.isBulk && f.tenantShare.Load().takeGuaranteedRate(now, packet.WireBytes) && backlog <= maxGuaranteedBacklog
+		if isWithinShare := r.takeShare(now, backlog, f, packet.WireBytes); backlog > fairBacklog && !isWithinShare && !isGuaranteed {
+			decision.IsExcess = true
+			return decision
+		}
+		if !isGuaranteed {
+			decision.PulseDelay = backlog - fairBacklog/2
+		}
 	}
 	creditBytes := &state.workers[workerIndex].creditBytes
 	if *creditBytes -= int32(packet.WireBytes); *creditBytes < 0 {
@@ -238,10 +246,10 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 		state.bucket.AddBytes(now, int(prepaidBytes-*creditBytes), time.Duration(divisor*float64(2*maxBacklog)))
 		*creditBytes = prepaidBytes
 	}
-	if !r.isBulk && !isFlooding {
-		backlog = 0
+	if r.isBulk || isFlooding {
+		decision.Delay = backlog
 	}
-	return Decision{RouteIndex: index, Delay: backlog, IsFlooding: isFlooding}
+	return decision
 }
 
 func (f *flow) countPacket(now time.Duration, wireBytes int) {
@@ -293,7 +301,7 @@ func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flo
 	if a.routes.findIndex(f.route.Load()) < 0 {
 		state := a.routes.selectRoute(f.rateBps, nil)
 		// A site that changes its member brings all its flows at once, also those that were spilled.
-		if f.moveTo(state); a.routes.isCapped && !f.isShared && state.getLoadRatio(0) > latencyTolerance {
+		if f.moveTo(state); a.routes.isCapped && !f.isShared && state.getLoadRatio(0) > route.LatencyTolerance {
 			a.addSurplusFlow(now, f)
 		}
 	}

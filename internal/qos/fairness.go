@@ -51,6 +51,7 @@ func (a *Aggregate) divideRoutes(now time.Duration) {
 			share.isUsed, share.isFlooding = false, false
 			share.isConforming.Store(true)
 			share.bucket.SetRate(max(rateBps/float64(len(state.tenantShares)), minBurstRateBps))
+			share.offered.SetRate(state.getGuaranteedRate())
 		}
 		if tenants := contended[state]; tenants != nil && state.divideAmongTenants(rateBps, tenants) {
 			divisor = 1 / max(1-state.siblingFraction, minRateBps/max(rateBps, minRateBps))

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/route"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -34,8 +32,7 @@ func countRefusedCallPackets(floodFlowDuration time.Duration) (refusedCount int)
 
 func TestFloodOfShortFlowsSparesACallWithPauses(t *testing.T) {
 	assert.Zero(t, countRefusedCallPackets(time.Hour), "beside one long flow")
-	refusedCount := countRefusedCallPackets(200 * time.Millisecond)
-	knownbug.ExpectFailure(t, "journal/bug-short-flood-and-paused-call.md", knownbug.Nondeterministic, func(t require.TestingT) {
-		assert.Zero(t, refusedCount)
-	})
+	for _, milliseconds := range []time.Duration{20, 100, 200, 300, 500, 1100} {
+		assert.Zero(t, countRefusedCallPackets(milliseconds*time.Millisecond), "beside flows of %d ms", milliseconds)
+	}
 }

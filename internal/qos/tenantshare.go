@@ -14,6 +14,8 @@ type tenantShare struct {
 	bucket Bucket
 	// isConforming is unset while the short flows exceed their shares.
 	isConforming atomic.Bool
+	// offered counts all packets of a latency class while the route has a backlog, and drains at the guaranteed rate.
+	offered Bucket
 
 	// These are guarded by Aggregate.mutex.
 	shortFlows shortFlowMeter
@@ -33,8 +35,22 @@ func (s *routeState) getTenantShare(tenant wire.TenantID) *tenantShare {
 		s.tenantShares[tenant] = share
 		share.isConforming.Store(true)
 		share.bucket.SetRate(max(s.limitBps/float64(len(s.tenantShares)+len(s.siblingLoads)), minBurstRateBps))
+		share.offered.SetRate(s.getGuaranteedRate())
 	}
 	return share
+}
+
+// getGuaranteedRate returns half of an equal share. Unlike the shares of flows it depends on no measured
+// rate, which is wrong for flows that start and stop.
+func (s *routeState) getGuaranteedRate() float64 {
+	return s.limitBps / float64(2*(len(s.tenantShares)+len(s.siblingLoads)))
+}
+
+// takeGuaranteedRate counts a packet, and reports whether all that the tenant offers is within its guaranteed rate.
+func (s *tenantShare) takeGuaranteedRate(now time.Duration, wireBytes int) bool {
+	backlog := s.offered.GetBacklog(now)
+	s.offered.AddBytes(now, wireBytes, 2*maxBacklog) // It outlasts any PulseDelay, so no packet overtakes its flow.
+	return backlog <= fairBacklog
 }
 
 // setRate follows the division of a route. flows holds all of the tenant's there, including shortFlow, the

@@ -21,7 +21,9 @@ func (s *solution) reserveBursts() {
 		}
 	}
 	for link, rateBps := range reservesBps {
-		s.resources[link].loadBps += max(min(rateBps, getMaxReserve(link)), 0)
+		rateBps = max(min(rateBps, getMaxReserve(link)), 0)
+		s.resources[link].loadBps += rateBps
+		s.burstReservesBps[link] += rateBps
 	}
 }
 
