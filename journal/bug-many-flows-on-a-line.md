@@ -12,11 +12,13 @@ so the queue dropped at its tail. Flows also shared 256 counters, so that a spar
 On real processes, the scenario then lost 5% in one run, and its longest outage was 2.3 s. It has a call and no declared rate.
 In the virtual network, at a declared rate, the loss of 420 packets fell from 162 in the upload and 174 in the download to 0.
 
-**Cost.** Each queued packet takes four map operations and 3 more bytes. The CPU time was not measured.
+A flow with at most one packet queued also gets the whole margin if its DSCP holds under half of the queue. That lowered the loss of sparse flows with large packets from 314 to 0.
+
+**Cost.** Each queued packet takes four map operations and 4 more bytes. The CPU time was not measured.
 
 **Open.**
 
-- Sparse flows whose packets are as large as those of the bulk still stop: 314 of 420 packets are lost (294 before), with gaps of over 10 s. The queue's contents do not distinguish them from bulk.
+- Sparse flows whose packets have the size and the DSCP of the bulk still stop. The queue's contents do not distinguish them from bulk.
   That needs each flow's offered rate, or the packet's class, which an edge does not know.
 - Towards a site with a call and no declared rate, 275 of 420 packets are lost, with gaps of over 10 s. The probable cause is that the estimated rate does not
   hold, so that the ISP's queue [overflows](bug-overloaded-line.md).
