@@ -6,8 +6,10 @@
 
 **Cause.** The queue of an access line did not tell its caller about a drop.
 
-**Fix.** `SendOnUplinks` reports whether any copy was sent or queued, and only then the packet counts. This also covers an estimated rate.
+**Fix.** A packet counts when its first copy is sent, directly or from a queue. This also covers an estimated rate, and a pause of the PoP.
 
-**Limit.** A packet counts when it is queued. One that expires there, because the PoP was paused for over 1 s, has been counted.
+**Failed attempt.** At first a packet counted when the queue accepted it. Another tester showed that beside calls, a quarter of those expired there.
 
-**Test.** `TestReceivedBytesExcludeWhatTheQueueOfAnUplinkDrops`.
+**Cost.** One allocation for each queued packet.
+
+**Tests.** `TestReceivedBytesExcludeWhatTheQueueOfAnUplinkDrops` and `TestReceivedBytesExcludeWhatExpiresInTheQueueOfAnUplink`.

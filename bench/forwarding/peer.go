@@ -163,9 +163,11 @@ func (*peer) RecordSend(mesh.Hop, int) (uint32, bool)         { return 0, false 
 func (*peer) RecordReception(*mesh.Peer, link.Reception) bool { return false }
 func (*peer) HandleIdleSite(*mesh.Peer)                       {}
 
-func (*peer) HandleLineUsage(mesh.Hop, int)    {}
-func (*peer) RelayDatagram(*mesh.Peer, []byte) {}
-func (*peer) FinishBatch() time.Duration       { return link.Never }
+func (*peer) HandleLineUsage(mesh.Hop, int) {}
+
+func (*peer) HandleReceipt(mesh.Receipt, wire.Packet) {}
+func (*peer) RelayDatagram(*mesh.Peer, []byte)        {}
+func (*peer) FinishBatch() time.Duration              { return link.Never }
 
 // peerConn sends on the socket of the peer's shard, and keeps the node's own loop idle.
 type peerConn struct {

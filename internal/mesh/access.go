@@ -13,8 +13,7 @@ func (w *Worker) CountHedgedPacket() { w.node.hedgeCount.Add(1) }
 
 // SendPacket queues a customer packet on one access link, in either direction. It takes two providers
 // if its class has two copies, or if it is expedited and the best provider is in doubt or the line is lossy.
-// isAccepted is false if the line's queue has dropped every copy, and counted those drops.
-func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Packet) (isAccepted bool) {
+func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Packet) {
 	selection, record := peer.Selection(), wire.AccessPacket{Treatment: treatment}
 	record.Tag, record.Data = packet.Tag, packet.Data // A copy of the whole struct would stall the CPU.
 	extraCount, isExpedited := 0, treatment&wire.TreatmentExpedited != 0
@@ -35,15 +34,14 @@ func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Pa
 			w.sendDueBatches() // Copies in one datagram would be lost together.
 		}
 		used.Add(provider)
-		isAccepted = w.writePacket(peer, provider, &record, copyNumber == 0) || isAccepted // An ISP may be dropping marked datagrams.
+		w.writePacket(peer, provider, &record, copyNumber == 0) // An ISP may be dropping marked datagrams.
 	}
-	return isAccepted
 }
 
 // SendOnUplinks queues a customer packet between an edge and a PoP. An expedited packet takes the best
 // uplink, and other flows share all. A second uplink gets a copy if the class has two, or if the
-// packet is expedited and an acknowledgement on the best uplink is overdue. The result is as for SendPacket.
-func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, packet wire.Packet) (isAccepted bool) {
+// packet is expedited and an acknowledgement on the best uplink is overdue.
+func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, packet wire.Packet) {
 	ranking := uplinks.ranking.Load()
 	first, second := ranking.peers[0], ranking.secondPeer
 	if first.sharesUplinks(treatment) {
@@ -52,13 +50,14 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 	selection := first.Selection()
 	isOverdue := selection.IsAckOverdue() || selection.IsUnresponsive()
 	if second == nil || !isOverdue && (treatment&wire.TreatmentDuplicated == 0 || second.uplink.IsMetered) {
-		return w.SendPacket(first, treatment, packet)
+		w.SendPacket(first, treatment, packet)
+		return
 	}
 	w.TagPacket(&packet)
 	record, provider := wire.AccessPacket{Treatment: treatment, Packet: packet}, selection.SelectProvider(wire.AnyProvider, 0)
 	w.RecordProviderUse(selection, provider)
-	isAccepted = w.writePacket(first, provider, &record, true)
-	return w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record, true) || isAccepted
+	w.writePacket(first, provider, &record, true)
+	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record, true)
 }
 
 // SendOnDownLink queues one copy of packet on the first or, with copyNumber 1, the second provider, and returns that provider.
@@ -90,15 +89,14 @@ func selectOtherProvider(selection link.Selection, avoided wire.ProviderID) wire
 	return selection.SelectProvider(alternative, 0)
 }
 
-func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket, mayMark bool) (isAccepted bool) {
+func (w *Worker) writePacket(peer *Peer, provider wire.ProviderID, record *wire.AccessPacket, mayMark bool) {
 	hop := Hop{Peer: peer, Provider: provider, IsExpedited: record.Treatment&wire.TreatmentExpedited != 0, IsTraffic: true}
 	if hop.IsExpedited && mayMark {
 		hop.DSCP = w.selectDSCP(hop)
 	}
-	isDue, isDropped := w.shapePacket(hop, record)
-	if isDue {
+	if w.shapePacket(hop, record) {
+		w.countedSend.isSent = true
 		record.Encode(w.BeginRecord(hop, wire.RecordPacket, record.Size()))
 		w.EndRecord()
 	}
-	return !isDropped
 }

@@ -36,10 +36,15 @@ type lineQueue struct {
 	// mutex may be taken under Peer.mutex, so no packet is sent under it.
 	mutex sync.Mutex
 	shaper.Queue
-	// recipients holds the peer of each entry.
-	recipients []*Peer
+	// recipients has an element for each entry.
+	recipients []queuedRecipient
 	// isListed means that the queue is in a backlogList.
 	isListed bool
+}
+
+type queuedRecipient struct {
+	peer    *Peer
+	receipt *sharedReceipt
 }
 
 // backlogList holds the queues with packets that one worker must send.
@@ -120,12 +125,12 @@ func (p *Peer) GetLineLossRate() float64 {
 	return p.link.GetDelivery().LossRate
 }
 
-// shapePacket reports whether the caller must send record now. Otherwise it has been queued, unless isDropped.
-func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) (isDue, isDropped bool) {
+// shapePacket reports whether the caller must send record now. Otherwise it has been queued or dropped.
+func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	w.samplePacket(hop, record.Data)
 	queue := hop.Peer.line.queue.Load()
 	if queue == nil {
-		return true, false
+		return true
 	}
 	queue.mutex.Lock()
 	if hop.IsExpedited {
@@ -133,7 +138,7 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) (isDue, isDropp
 		queue.ChargeBytes(w.now, lineBytes)
 		queue.mutex.Unlock()
 		w.reportLineUsage(hop, lineBytes)
-		return true, false
+		return true
 	}
 	defer queue.mutex.Unlock()
 	var flow ippacket.Flow
@@ -141,14 +146,14 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) (isDue, isDropp
 	value := queue.PushEntry(w.now, record.Size(), flow.Label(0), flow.DSCP)
 	if value == nil {
 		w.node.Drops.Add(drop.RateLimit, 1)
-		return false, true
+		return false
 	}
-	queue.recipients = append(queue.recipients, hop.Peer)
+	queue.recipients = append(queue.recipients, queuedRecipient{hop.Peer, w.countedSend.shareReceipt()})
 	if record.Encode(value); !queue.isListed {
 		queue.isListed = true
 		w.node.workers[slices.Index(w.node.timerQueues, queue.timerQueue)].addBacklog(queue)
 	}
-	return false, false
+	return false
 }
 
 // samplePacket notes the kinds of traffic on a line, from one packet per flowTimeUnit.
@@ -213,8 +218,8 @@ func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
 			queue.popRecipient()
 			w.node.Drops.Add(drop.RateLimit, 1)
 		case value != nil:
-			peer := queue.popRecipient()
-			hop := Hop{Peer: peer, Provider: peer.Selection().SelectProvider(wire.AnyProvider, 0), IsTraffic: true}
+			recipient := queue.popRecipient()
+			hop := Hop{Peer: recipient.peer, Provider: recipient.peer.Selection().SelectProvider(wire.AnyProvider, 0), IsTraffic: true}
 			lineBytes := getLineSize(hop, len(value))
 			queue.ChargeEntry(w.now, lineBytes)
 			queue.mutex.Unlock()
@@ -222,6 +227,7 @@ func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
 			copy(w.beginOwnRecord(hop, wire.RecordPacket, len(value), 0), value)
 			w.EndRecord()
 			w.reportLineUsage(hop, lineBytes)
+			w.reportReceipt(recipient.receipt, value)
 			queue.mutex.Lock()
 		case queue.IsEmpty():
 			queue.isListed = false
@@ -232,7 +238,7 @@ func (w *Worker) sendQueue(queue *lineQueue) time.Duration {
 	}
 }
 
-func (q *lineQueue) popRecipient() (peer *Peer) {
-	peer, q.recipients[0], q.recipients = q.recipients[0], nil, q.recipients[1:]
-	return peer
+func (q *lineQueue) popRecipient() (recipient queuedRecipient) {
+	recipient, q.recipients[0], q.recipients = q.recipients[0], queuedRecipient{}, q.recipients[1:]
+	return recipient
 }

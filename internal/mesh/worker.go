@@ -43,6 +43,8 @@ type BackboneHandler interface {
 	HandleIdleSite(peer *Peer)
 	// HandleLineUsage reports a packet that is sent on a site's line with a declared rate.
 	HandleLineUsage(hop Hop, lineBytes int)
+	// HandleReceipt reports that a packet of SendCountedPacket has left a queue.
+	HandleReceipt(receipt Receipt, packet wire.Packet)
 	// RecordSend reports datagrams that are about to be sent. It must not send. If isOffsetDue is set,
 	// a wire.RecordPortOffset is added to them if it fits.
 	RecordSend(hop Hop, wireBytes int) (portOffset uint32, isOffsetDue bool)
@@ -66,7 +68,8 @@ type Worker struct {
 	pacer   udpio.Pacer
 	handler Handler
 	// backbone is nil in an edge.
-	backbone BackboneHandler
+	backbone    BackboneHandler
+	countedSend countedSend
 	// Unless recordPrefetcher is nil, the worker prefetches its own state too.
 	recordPrefetcher RecordPrefetcher
 	prefetcher       prefetcher

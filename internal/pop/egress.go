@@ -114,11 +114,15 @@ func (w *worker) deliverPacket(site *attachedSite, delivery wire.SitePacket, pac
 	if !isChargedPerCopy && !w.applyDownloadRate(site, treatment, packet.Data) {
 		return drop.RateLimit
 	}
-	isAccepted, reason := w.sendSitePacket(site, treatment, packet)
-	if isAccepted {
-		w.countPacket(key, &packet, copyNumber != 0)
+	if site.tunnel != nil {
+		if reason := w.sendRouterPacket(site, packet.Data); reason != drop.None {
+			return reason
+		}
+	} else if !w.SendCountedPacket(site.getActiveEdge(), treatment, packet, mesh.Receipt{UsageKey: uint64(key), IsSecondCopy: copyNumber != 0}) {
+		return drop.None // The line's queue counts its own drops.
 	}
-	return reason
+	w.countPacket(key, &packet, copyNumber != 0)
+	return drop.None
 }
 
 // recordIngress does nothing if s is nil.
@@ -156,12 +160,11 @@ func (w *worker) announceSiteFailure(site *attachedSite) {
 	}
 }
 
-// sendSitePacket sends a valid IP packet to the site's edge or router. reason is drop.None for a drop
-// by the queue of an edge's line, which counts it itself.
-func (w *worker) sendSitePacket(site *attachedSite, treatment wire.Treatment, packet wire.Packet) (isAccepted bool, reason drop.Reason) {
+// sendUncountedPacket sends a valid IP packet to the site's edge or router.
+func (w *worker) sendUncountedPacket(site *attachedSite, packet []byte) {
 	if site.tunnel != nil {
-		reason = w.sendRouterPacket(site, packet.Data)
-		return reason == drop.None, reason
+		w.sendRouterPacket(site, packet)
+	} else {
+		w.SendOnUplinks(site.getActiveEdge(), 0, wire.Packet{Data: packet})
 	}
-	return w.SendOnUplinks(site.getActiveEdge(), treatment, packet), drop.None
 }

@@ -177,7 +177,7 @@ func (w *worker) sendICMPError(source *attachedSite, cause []byte, reason ippack
 	}
 	var ok bool
 	if w.scratch, ok = ippacket.AppendICMPError(w.scratch[:0], cause, reason); ok && w.applyDownloadRate(source, 0, w.scratch) {
-		w.sendSitePacket(source, 0, wire.Packet{Data: w.scratch})
+		w.sendUncountedPacket(source, w.scratch)
 	}
 }
 

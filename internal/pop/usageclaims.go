@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"vasterline.dev/vasterline/internal/drop"
+	"vasterline.dev/vasterline/internal/mesh"
 	"vasterline.dev/vasterline/internal/pop/usage"
 	"vasterline.dev/vasterline/internal/wire"
 )
@@ -20,6 +21,11 @@ func (w *worker) countPacket(key usage.Key, packet *wire.Packet, isSecondCopy bo
 	case !packet.Tag.IsDivergent || copies.AcceptFirstCopy(key, packet):
 		w.usage.AddBytes(key, len(packet.Data))
 	}
+}
+
+// HandleReceipt implements mesh.BackboneHandler.
+func (w *worker) HandleReceipt(receipt mesh.Receipt, packet wire.Packet) {
+	w.countPacket(usage.Key(receipt.UsageKey), &packet, receipt.IsSecondCopy)
 }
 
 // updateUsage runs off the workers.

@@ -95,6 +95,19 @@ func TestReceivedBytesExcludeWhatTheQueueOfAnUplinkDrops(t *testing.T) {
 	})
 }
 
+// The calls leave so little of the line that packets expire in its queue.
+func TestReceivedBytesExcludeWhatExpiresInTheQueueOfAnUplink(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 1705, popCount: 2, uplinkMbps: 0.2}, func(b *backbone) {
+		call, limited := b.scheduleFlow(voice, lhr, iad, 0, 200), b.scheduleFlow(large, lhr, iad, 0, 200)
+		time.Sleep(8 * time.Second)
+		billed := b.sumBilledBytes()
+		require.Less(b.t, limited.countDeliveredBytes(), 100_000)
+		assert.Equal(b.t, limited.countDeliveredBytes(), billed["default received"])
+		assert.Equal(b.t, call.countDeliveredBytes(), billed["voice received"])
+	})
+}
+
 func TestPacketWhoseFirstCopyIsLostCountsOnce(t *testing.T) {
 	for _, siteCount := range []int{4, 12} {
 		t.Run(fmt.Sprint(siteCount, " sites"), func(t *testing.T) {
