@@ -19,8 +19,8 @@ const (
 	maxJoinsAfterBackup = 1 << 12
 )
 
-func hashPublicKey(publicKey []byte) uint64 {
-	digest := sha256.Sum256(publicKey)
+func computeDigest(data []byte) uint64 {
+	digest := sha256.Sum256(data)
 	return binary.BigEndian.Uint64(digest[:])
 }
 
@@ -33,7 +33,7 @@ func (t *transaction) applySetIdentity(key nodeKey, request *vasterlinev1.SetIde
 	if err := enrollKey(key, request.PublicKey); err != nil || t.next.lastRestore == nil || t.next.lastNodeID == lastNodeID {
 		return err
 	}
-	t.next.addKeyEnrollments(&controlv1.KeyEnrollments{Entries: []*controlv1.KeyEnrollment{{NodeId: t.next.lastNodeID, KeyDigest: hashPublicKey(request.PublicKey)}}})
+	t.next.addKeyEnrollments(&controlv1.KeyEnrollments{Entries: []*controlv1.KeyEnrollment{{NodeId: t.next.lastNodeID, KeyDigest: computeDigest(request.PublicKey)}}})
 	return nil
 }
 
@@ -69,21 +69,18 @@ func (s *State) hasIDFromAnotherRestore(ids idSet) bool {
 	return len(ids.subtractSet(newIDRange(lastID, lastID+maxJoinsAfterBackup))) > 0
 }
 
-// listNodesWithRevokedKeys returns the backup's nodes whose keys are in revoked, and not among heldKeys.
+// listNodesWithRevokedKeys returns the backup's nodes whose keys are in revoked, and not held.
 // If revoked is incomplete, it may lack the key of any WireGuard router.
-func (s *State) listNodesWithRevokedKeys(revoked *controlv1.KeyEnrollments, heldKeys map[uint64][]byte) (nodeIDs []uint64) {
-	isHeld, isRevoked := map[string]bool{}, map[uint64]bool{}
-	for _, key := range heldKeys {
-		isHeld[string(key)] = true
-	}
-	for _, entry := range revoked.Entries {
+func (s *State) listNodesWithRevokedKeys(revoked *controlv1.KeyEnrollments, isHeld map[string]bool) (nodeIDs []uint64) {
+	isRevoked := map[uint64]bool{}
+	for _, entry := range revoked.GetEntries() {
 		isRevoked[entry.KeyDigest] = true
 	}
 	for _, object := range s.objects.Values() {
 		visitIdentities(object, func(identity *vasterlinev1.Identity, _ func()) {
 			isRouter := object.GetSite() != nil && len(identity.WireguardPublicKey) > 0
 			if identity.NodeId <= s.lastRestore.GetBackup().GetLastNodeId() && !isHeld[string(identity.PublicKey)] &&
-				(isRevoked[hashPublicKey(identity.PublicKey)] || revoked.IsIncomplete && isRouter) {
+				(isRevoked[computeDigest(identity.PublicKey)] || revoked.GetIsIncomplete() && isRouter) {
 				nodeIDs = append(nodeIDs, identity.NodeId)
 			}
 		})

@@ -36,8 +36,8 @@ func (c *testClient) restoreBackups(backups ...*State) {
 
 func TestLaterRestoresRevokeOnlyTheRouterWhoseKeyWasRevoked(t *testing.T) {
 	c, older, newer := dropRouters(t)
-	c.mustApply(formatKeyEnrollment("acme-2", 1))
-	c.mustApply(formatSiteRevocation("acme-2"))
+	c.mustApply(`operations {put {site {name: "acme-3" tenant: "acme" pops: "iad"}}}` + formatKeyEnrollment("acme-3", 1))
+	c.mustApply(formatSiteRevocation("acme-3"))
 	between := c.machine.State()
 	for _, backups := range [][]*State{{newer}, {older, newer}, {between, older, newer}} {
 		c.restoreBackups(backups...)

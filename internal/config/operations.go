@@ -31,6 +31,7 @@ func (t *transaction) applyOperation(node nodeKey, operation *vasterlinev1.Opera
 	if expected := operation.ExpectedRevision; expected != nil && *expected != stored.GetRevision() {
 		return newError(connect.CodeAborted, "expected revision %d, found revision %d", *expected, stored.GetRevision())
 	}
+	t.recordRevocation(node, operation)
 	switch {
 	case operation.GetSetIdentity() != nil:
 		return t.applySetIdentity(node, operation.GetSetIdentity())

@@ -77,7 +77,7 @@ func (s *State) BuildLineage() (*controlv1.Lineage, *controlv1.NodeHistory) {
 		FirstRevision: restore.GetFirstRevision(), TrackedNodeIdBounds: newIDRange(0, s.lastNodeID).subtractSet(restore.GetUntrackedNodeIdBounds()),
 		LegacyRevision: restore.GetLegacyRevision().GetRevision(), LegacyLastNodeId: restore.GetLegacyRevision().GetLastNodeId(),
 		LastSiteId: s.lastSiteID, LastTenantId: s.lastTenantID,
-	}, &controlv1.NodeHistory{UntrackedNodeIdBounds: restore.GetShortUntrackedNodeIdBounds(), KeyEnrollments: s.keyEnrollments}
+	}, &controlv1.NodeHistory{UntrackedNodeIdBounds: restore.GetShortUntrackedNodeIdBounds(), KeyEnrollments: s.keyEnrollments, NamedRevocations: s.namedRevocations}
 }
 
 // BuildFinishRestore returns the command that adopts what held, a full configuration, has revoked, replaced or deleted,
@@ -101,8 +101,14 @@ func (s *State) BuildFinishRestore(held *vasterlinev1.ConfigUpdate, lineage *con
 	}
 	trackedIDs := newIDRange(0, s.lastNodeID).subtractSet(s.listUntrackedNodeIDs())
 	request.RevokedEnrollments = s.selectRevokedEnrollments(history.GetKeyEnrollments(), revokedIDs.subtractSet(trackedIDs))
-	if request.RevokedEnrollments != nil && !s.lastRestore.GetIsForced() {
-		request.RevokedNodeIds = append(request.RevokedNodeIds, s.listNodesWithRevokedKeys(request.RevokedEnrollments, heldKeys)...)
+	request.NamedRevocations = slices.DeleteFunc(slices.Clone(history.GetNamedRevocations()), s.hasNamedRevocation)
+	if !s.lastRestore.GetIsForced() {
+		isHeld := map[string]bool{}
+		for _, key := range heldKeys {
+			isHeld[string(key)] = true
+		}
+		request.RevokedNodeIds = slices.Concat(request.RevokedNodeIds,
+			s.listNodesWithRevokedKeys(request.RevokedEnrollments, isHeld), s.listNodesRevokedByName(request.NamedRevocations, isHeld))
 	}
 	request.RevokedNodeIds = slices.Compact(slices.Sorted(slices.Values(request.RevokedNodeIds)))
 	if compareLegacyRevisions(legacy, s.lastRestore.GetLegacyRevision()) > 0 {
@@ -152,6 +158,9 @@ func (t *transaction) finishRestore(request *statev1.FinishRestore) *Error {
 	if t.base.lastRestore != nil {
 		t.next.setUntrackedNodeIDs(t.base.listUntrackedNodeIDs().subtractSet(request.RevokedNodeIdBounds))
 		t.next.addKeyEnrollments(request.RevokedEnrollments)
+		for _, entry := range request.NamedRevocations {
+			t.next.addNamedRevocation(entry)
+		}
 		if compareLegacyRevisions(request.LegacyRevision, t.base.lastRestore.LegacyRevision) > 0 {
 			t.next.lastRestore.LegacyRevision = request.LegacyRevision
 		}

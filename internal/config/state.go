@@ -29,6 +29,8 @@ type State struct {
 	pendingRestore *statev1.PendingRestore
 	lastRestore    *statev1.Restore
 	keyEnrollments *controlv1.KeyEnrollments
+	// namedRevocations is copied on write.
+	namedRevocations []*controlv1.NamedRevocation
 
 	objects btree.Map[objectKey, *vasterlinev1.Object]
 	tokens  btree.Map[string, *vasterlinev1.Token]

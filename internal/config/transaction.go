@@ -19,6 +19,8 @@ type transaction struct {
 	// writtenKeys is in the order of first write.
 	writtenKeys []objectKey
 	isWritten   map[objectKey]bool
+	// needsRevision has the written objects that count as changed even if they are equal.
+	needsRevision map[objectKey]bool
 	// tokensByTenant is built by the first deletion of a tenant.
 	tokensByTenant map[string][]string
 
@@ -28,7 +30,7 @@ type transaction struct {
 }
 
 func newTransaction(base *State) *transaction {
-	return &transaction{base: base, next: base.clone(), result: &statev1.Result{}, isWritten: map[objectKey]bool{}}
+	return &transaction{base: base, next: base.clone(), result: &statev1.Result{}, isWritten: map[objectKey]bool{}, needsRevision: map[objectKey]bool{}}
 }
 
 // writeObject takes ownership of object. A nil object deletes key.
@@ -68,7 +70,7 @@ func (t *transaction) finalizeState() *Error {
 			summary.CreatedCount++
 		case after == nil:
 			summary.DeletedCount++
-		case proto.Equal(before, after):
+		case proto.Equal(before, after) && !t.needsRevision[key]:
 			summary.UnchangedCount++
 			// The index points into before, so keeping after would double the memory.
 			t.next.objects.Set(key, before)

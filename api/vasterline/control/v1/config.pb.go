@@ -126,8 +126,10 @@ type NodeHistory struct {
 	// The exceptions to Lineage.tracked_node_id_bounds, in the same form.
 	UntrackedNodeIdBounds []uint64        `protobuf:"varint,1,rep,packed,name=untracked_node_id_bounds,json=untrackedNodeIdBounds,proto3" json:"untracked_node_id_bounds,omitempty"`
 	KeyEnrollments        *KeyEnrollments `protobuf:"bytes,2,opt,name=key_enrollments,json=keyEnrollments,proto3" json:"key_enrollments,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Oldest first.
+	NamedRevocations []*NamedRevocation `protobuf:"bytes,3,rep,name=named_revocations,json=namedRevocations,proto3" json:"named_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeHistory) Reset() {
@@ -174,6 +176,68 @@ func (x *NodeHistory) GetKeyEnrollments() *KeyEnrollments {
 	return nil
 }
 
+func (x *NodeHistory) GetNamedRevocations() []*NamedRevocation {
+	if x != nil {
+		return x.NamedRevocations
+	}
+	return nil
+}
+
+// NamedRevocation is a revocation or deletion after a restore. It also covers the keys that the restore has dropped.
+type NamedRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of the SHA-256 of "KIND NAME" or "KIND NAME/INDEX".
+	NameDigest uint64 `protobuf:"fixed64,1,opt,name=name_digest,json=nameDigest,proto3" json:"name_digest,omitempty"`
+	// Keys with a higher node ID were enrolled later.
+	LastNodeId    uint64 `protobuf:"varint,2,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedRevocation) Reset() {
+	*x = NamedRevocation{}
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedRevocation) ProtoMessage() {}
+
+func (x *NamedRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedRevocation.ProtoReflect.Descriptor instead.
+func (*NamedRevocation) Descriptor() ([]byte, []int) {
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NamedRevocation) GetNameDigest() uint64 {
+	if x != nil {
+		return x.NameDigest
+	}
+	return 0
+}
+
+func (x *NamedRevocation) GetLastNodeId() uint64 {
+	if x != nil {
+		return x.LastNodeId
+	}
+	return 0
+}
+
 // KeyEnrollments lists the keys that SetIdentity has enrolled after a restore. A backup may have them under other node IDs.
 type KeyEnrollments struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +250,7 @@ type KeyEnrollments struct {
 
 func (x *KeyEnrollments) Reset() {
 	*x = KeyEnrollments{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +262,7 @@ func (x *KeyEnrollments) String() string {
 func (*KeyEnrollments) ProtoMessage() {}
 
 func (x *KeyEnrollments) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[2]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +275,7 @@ func (x *KeyEnrollments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyEnrollments.ProtoReflect.Descriptor instead.
 func (*KeyEnrollments) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyEnrollments) GetEntries() []*KeyEnrollment {
@@ -239,7 +303,7 @@ type KeyEnrollment struct {
 
 func (x *KeyEnrollment) Reset() {
 	*x = KeyEnrollment{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +315,7 @@ func (x *KeyEnrollment) String() string {
 func (*KeyEnrollment) ProtoMessage() {}
 
 func (x *KeyEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[3]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +328,7 @@ func (x *KeyEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyEnrollment.ProtoReflect.Descriptor instead.
 func (*KeyEnrollment) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyEnrollment) GetNodeId() uint64 {
@@ -296,7 +360,7 @@ type ConfigSignature struct {
 
 func (x *ConfigSignature) Reset() {
 	*x = ConfigSignature{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +372,7 @@ func (x *ConfigSignature) String() string {
 func (*ConfigSignature) ProtoMessage() {}
 
 func (x *ConfigSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[4]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +385,7 @@ func (x *ConfigSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigSignature.ProtoReflect.Descriptor instead.
 func (*ConfigSignature) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfigSignature) GetDigest() []byte {
@@ -361,7 +425,7 @@ type AssignmentUpdate struct {
 
 func (x *AssignmentUpdate) Reset() {
 	*x = AssignmentUpdate{}
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +437,7 @@ func (x *AssignmentUpdate) String() string {
 func (*AssignmentUpdate) ProtoMessage() {}
 
 func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_vasterline_control_v1_config_proto_msgTypes[5]
+	mi := &file_vasterline_control_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +450,7 @@ func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentUpdate.ProtoReflect.Descriptor instead.
 func (*AssignmentUpdate) Descriptor() ([]byte, []int) {
-	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_vasterline_control_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AssignmentUpdate) GetAssignment() *v1.Assignment {
@@ -438,10 +502,16 @@ const file_vasterline_control_v1_config_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x03(\fR\adeleted\x12\x10\n" +
 	"\x03put\x18\x05 \x03(\fR\x03put\x12D\n" +
 	"\tsignature\x18\x0f \x01(\v2&.vasterline.control.v1.ConfigSignatureR\tsignature\x12!\n" +
-	"\fnode_history\x18\x11 \x01(\fR\vnodeHistoryJ\x04\b\x10\x10\x11\"\x96\x01\n" +
+	"\fnode_history\x18\x11 \x01(\fR\vnodeHistoryJ\x04\b\x10\x10\x11\"\xeb\x01\n" +
 	"\vNodeHistory\x127\n" +
 	"\x18untracked_node_id_bounds\x18\x01 \x03(\x04R\x15untrackedNodeIdBounds\x12N\n" +
-	"\x0fkey_enrollments\x18\x02 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\"u\n" +
+	"\x0fkey_enrollments\x18\x02 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\x12S\n" +
+	"\x11named_revocations\x18\x03 \x03(\v2&.vasterline.control.v1.NamedRevocationR\x10namedRevocations\"T\n" +
+	"\x0fNamedRevocation\x12\x1f\n" +
+	"\vname_digest\x18\x01 \x01(\x06R\n" +
+	"nameDigest\x12 \n" +
+	"\flast_node_id\x18\x02 \x01(\x04R\n" +
+	"lastNodeId\"u\n" +
 	"\x0eKeyEnrollments\x12>\n" +
 	"\aentries\x18\x01 \x03(\v2$.vasterline.control.v1.KeyEnrollmentR\aentries\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"G\n" +
@@ -475,26 +545,28 @@ func file_vasterline_control_v1_config_proto_rawDescGZIP() []byte {
 	return file_vasterline_control_v1_config_proto_rawDescData
 }
 
-var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_vasterline_control_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_vasterline_control_v1_config_proto_goTypes = []any{
 	(*SignedConfig)(nil),     // 0: vasterline.control.v1.SignedConfig
 	(*NodeHistory)(nil),      // 1: vasterline.control.v1.NodeHistory
-	(*KeyEnrollments)(nil),   // 2: vasterline.control.v1.KeyEnrollments
-	(*KeyEnrollment)(nil),    // 3: vasterline.control.v1.KeyEnrollment
-	(*ConfigSignature)(nil),  // 4: vasterline.control.v1.ConfigSignature
-	(*AssignmentUpdate)(nil), // 5: vasterline.control.v1.AssignmentUpdate
-	(*v1.Assignment)(nil),    // 6: vasterline.v1.Assignment
+	(*NamedRevocation)(nil),  // 2: vasterline.control.v1.NamedRevocation
+	(*KeyEnrollments)(nil),   // 3: vasterline.control.v1.KeyEnrollments
+	(*KeyEnrollment)(nil),    // 4: vasterline.control.v1.KeyEnrollment
+	(*ConfigSignature)(nil),  // 5: vasterline.control.v1.ConfigSignature
+	(*AssignmentUpdate)(nil), // 6: vasterline.control.v1.AssignmentUpdate
+	(*v1.Assignment)(nil),    // 7: vasterline.v1.Assignment
 }
 var file_vasterline_control_v1_config_proto_depIdxs = []int32{
-	4, // 0: vasterline.control.v1.SignedConfig.signature:type_name -> vasterline.control.v1.ConfigSignature
-	2, // 1: vasterline.control.v1.NodeHistory.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
-	3, // 2: vasterline.control.v1.KeyEnrollments.entries:type_name -> vasterline.control.v1.KeyEnrollment
-	6, // 3: vasterline.control.v1.AssignmentUpdate.assignment:type_name -> vasterline.v1.Assignment
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: vasterline.control.v1.SignedConfig.signature:type_name -> vasterline.control.v1.ConfigSignature
+	3, // 1: vasterline.control.v1.NodeHistory.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
+	2, // 2: vasterline.control.v1.NodeHistory.named_revocations:type_name -> vasterline.control.v1.NamedRevocation
+	4, // 3: vasterline.control.v1.KeyEnrollments.entries:type_name -> vasterline.control.v1.KeyEnrollment
+	7, // 4: vasterline.control.v1.AssignmentUpdate.assignment:type_name -> vasterline.v1.Assignment
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_control_v1_config_proto_init() }
@@ -508,7 +580,7 @@ func file_vasterline_control_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_vasterline_control_v1_config_proto_rawDesc), len(file_vasterline_control_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -532,8 +532,10 @@ type FinishRestore struct {
 	LastTenantId   uint32          `protobuf:"varint,5,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
 	// The enrollments that another history has revoked. The state keeps them for the next restore.
 	RevokedEnrollments *v11.KeyEnrollments `protobuf:"bytes,6,opt,name=revoked_enrollments,json=revokedEnrollments,proto3" json:"revoked_enrollments,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those that the state lacks.
+	NamedRevocations []*v11.NamedRevocation `protobuf:"bytes,7,rep,name=named_revocations,json=namedRevocations,proto3" json:"named_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
@@ -604,6 +606,13 @@ func (x *FinishRestore) GetLastTenantId() uint32 {
 func (x *FinishRestore) GetRevokedEnrollments() *v11.KeyEnrollments {
 	if x != nil {
 		return x.RevokedEnrollments
+	}
+	return nil
+}
+
+func (x *FinishRestore) GetNamedRevocations() []*v11.NamedRevocation {
+	if x != nil {
+		return x.NamedRevocations
 	}
 	return nil
 }
@@ -792,10 +801,11 @@ type Snapshot struct {
 	PendingRestore *PendingRestore `protobuf:"bytes,31,opt,name=pending_restore,json=pendingRestore,proto3" json:"pending_restore,omitempty"`
 	// Absent unless version 0.3.0 or later has restored the state.
 	LastRestore *Restore `protobuf:"bytes,40,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
-	// Absent without last_restore.
-	KeyEnrollments *v11.KeyEnrollments `protobuf:"bytes,41,opt,name=key_enrollments,json=keyEnrollments,proto3" json:"key_enrollments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Both are absent without last_restore.
+	KeyEnrollments   *v11.KeyEnrollments    `protobuf:"bytes,41,opt,name=key_enrollments,json=keyEnrollments,proto3" json:"key_enrollments,omitempty"`
+	NamedRevocations []*v11.NamedRevocation `protobuf:"bytes,42,rep,name=named_revocations,json=namedRevocations,proto3" json:"named_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -915,6 +925,13 @@ func (x *Snapshot) GetLastRestore() *Restore {
 func (x *Snapshot) GetKeyEnrollments() *v11.KeyEnrollments {
 	if x != nil {
 		return x.KeyEnrollments
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNamedRevocations() []*v11.NamedRevocation {
+	if x != nil {
+		return x.NamedRevocations
 	}
 	return nil
 }
@@ -1041,7 +1058,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x0eLegacyRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\flast_node_id\x18\x02 \x01(\x04R\n" +
-	"lastNodeId\"\xdc\x02\n" +
+	"lastNodeId\"\xb1\x03\n" +
 	"\rFinishRestore\x12(\n" +
 	"\x10revoked_node_ids\x18\x01 \x03(\x04R\x0erevokedNodeIds\x123\n" +
 	"\x16revoked_node_id_bounds\x18\x02 \x03(\x04R\x13revokedNodeIdBounds\x12L\n" +
@@ -1049,7 +1066,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\flast_site_id\x18\x04 \x01(\rR\n" +
 	"lastSiteId\x12$\n" +
 	"\x0elast_tenant_id\x18\x05 \x01(\rR\flastTenantId\x12V\n" +
-	"\x13revoked_enrollments\x18\x06 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x12revokedEnrollments\"L\n" +
+	"\x13revoked_enrollments\x18\x06 \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x12revokedEnrollments\x12S\n" +
+	"\x11named_revocations\x18\a \x03(\v2&.vasterline.control.v1.NamedRevocationR\x10namedRevocations\"L\n" +
 	"\aTokenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x13create_unix_time_ns\x18\x02 \x01(\x03R\x10createUnixTimeNs\"\xf1\x02\n" +
@@ -1065,7 +1083,7 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\x19token_create_unix_time_ns\x18\a \x01(\x03R\x15tokenCreateUnixTimeNs\x12 \n" +
 	"\funix_time_ns\x18\b \x01(\x03R\n" +
 	"unixTimeNs\x12\x1b\n" +
-	"\tis_replay\x18\t \x01(\bR\bisReplay\"\xaa\x05\n" +
+	"\tis_replay\x18\t \x01(\bR\bisReplay\"\xff\x05\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -1081,7 +1099,8 @@ const file_vasterline_state_v1_state_proto_rawDesc = "" +
 	"\tinventory\x18\x1e \x01(\v2\x1e.vasterline.state.v1.InventoryR\tinventory\x12L\n" +
 	"\x0fpending_restore\x18\x1f \x01(\v2#.vasterline.state.v1.PendingRestoreR\x0ependingRestore\x12?\n" +
 	"\flast_restore\x18( \x01(\v2\x1c.vasterline.state.v1.RestoreR\vlastRestore\x12N\n" +
-	"\x0fkey_enrollments\x18) \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\"\xbd\x02\n" +
+	"\x0fkey_enrollments\x18) \x01(\v2%.vasterline.control.v1.KeyEnrollmentsR\x0ekeyEnrollments\x12S\n" +
+	"\x11named_revocations\x18* \x03(\v2&.vasterline.control.v1.NamedRevocationR\x10namedRevocations\"\xbd\x02\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12$\n" +
@@ -1125,11 +1144,12 @@ var file_vasterline_state_v1_state_proto_goTypes = []any{
 	(*v1.BackupRequest)(nil),        // 16: vasterline.v1.BackupRequest
 	(*v1.NodeSoftware)(nil),         // 17: vasterline.v1.NodeSoftware
 	(*v11.KeyEnrollments)(nil),      // 18: vasterline.control.v1.KeyEnrollments
-	(*v1.Violation)(nil),            // 19: vasterline.v1.Violation
-	(*v1.ApplyResponse)(nil),        // 20: vasterline.v1.ApplyResponse
-	(*v1.Object)(nil),               // 21: vasterline.v1.Object
-	(*v1.Token)(nil),                // 22: vasterline.v1.Token
-	(*v1.AuditEntry)(nil),           // 23: vasterline.v1.AuditEntry
+	(*v11.NamedRevocation)(nil),     // 19: vasterline.control.v1.NamedRevocation
+	(*v1.Violation)(nil),            // 20: vasterline.v1.Violation
+	(*v1.ApplyResponse)(nil),        // 21: vasterline.v1.ApplyResponse
+	(*v1.Object)(nil),               // 22: vasterline.v1.Object
+	(*v1.Token)(nil),                // 23: vasterline.v1.Token
+	(*v1.AuditEntry)(nil),           // 24: vasterline.v1.AuditEntry
 }
 var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	6,  // 0: vasterline.state.v1.Command.token:type_name -> vasterline.state.v1.TokenId
@@ -1146,22 +1166,24 @@ var file_vasterline_state_v1_state_proto_depIdxs = []int32{
 	4,  // 11: vasterline.state.v1.Restore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
 	4,  // 12: vasterline.state.v1.FinishRestore.legacy_revision:type_name -> vasterline.state.v1.LegacyRevision
 	18, // 13: vasterline.state.v1.FinishRestore.revoked_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
-	19, // 14: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
-	20, // 15: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
-	21, // 16: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
-	22, // 17: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
-	23, // 18: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
-	7,  // 19: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
-	1,  // 20: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
-	2,  // 21: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
-	3,  // 22: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
-	18, // 23: vasterline.state.v1.Snapshot.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
-	10, // 24: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 14: vasterline.state.v1.FinishRestore.named_revocations:type_name -> vasterline.control.v1.NamedRevocation
+	20, // 15: vasterline.state.v1.Result.violation:type_name -> vasterline.v1.Violation
+	21, // 16: vasterline.state.v1.Result.summary:type_name -> vasterline.v1.ApplyResponse
+	22, // 17: vasterline.state.v1.Snapshot.objects:type_name -> vasterline.v1.Object
+	23, // 18: vasterline.state.v1.Snapshot.tokens:type_name -> vasterline.v1.Token
+	24, // 19: vasterline.state.v1.Snapshot.audit_entries:type_name -> vasterline.v1.AuditEntry
+	7,  // 20: vasterline.state.v1.Snapshot.results:type_name -> vasterline.state.v1.Result
+	1,  // 21: vasterline.state.v1.Snapshot.inventory:type_name -> vasterline.state.v1.Inventory
+	2,  // 22: vasterline.state.v1.Snapshot.pending_restore:type_name -> vasterline.state.v1.PendingRestore
+	3,  // 23: vasterline.state.v1.Snapshot.last_restore:type_name -> vasterline.state.v1.Restore
+	18, // 24: vasterline.state.v1.Snapshot.key_enrollments:type_name -> vasterline.control.v1.KeyEnrollments
+	19, // 25: vasterline.state.v1.Snapshot.named_revocations:type_name -> vasterline.control.v1.NamedRevocation
+	10, // 26: vasterline.state.v1.Backup.replica_node_ids:type_name -> vasterline.state.v1.Backup.ReplicaNodeIdsEntry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_vasterline_state_v1_state_proto_init() }
