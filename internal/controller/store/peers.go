@@ -220,10 +220,13 @@ func (s *Store) mapUnregisteredAddresses(members membership) map[uint64][]string
 }
 
 // adoptPeerAddresses connects replicas that have changed their addresses at once. Each has only the others' old ones,
-// and none can register its own before it has heard from every voter.
+// and none can register its own without a leader.
 func (s *Store) adoptPeerAddresses(received *hello) {
+	hasMoved := s.isMarkerCopied() || slices.ContainsFunc(s.getMembership().Members, func(member Member) bool {
+		return member.ID == s.options.ID && !slices.Equal(member.Addresses, s.options.Addresses)
+	})
 	for id, addresses := range received.PeerAddresses {
-		if p := s.peers[id]; p != nil && s.isMarkerCopied() && !p.isReachable() && !slices.Equal(p.addresses, addresses) {
+		if p := s.peers[id]; p != nil && hasMoved && !p.isReachable() && !slices.Equal(p.addresses, addresses) {
 			p.addresses = addresses
 			s.restartSenders(p)
 		}

@@ -315,3 +315,22 @@ func TestClusterServesAfterAllFilesWereMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestAllReplicasButOneAreConfirmedAtNewAddresses(t *testing.T) {
+	runCluster(t, clusterOptions{replicaCount: 5}, func(t *testing.T, c *testCluster) {
+		c.restartAtAddress("address-", c.ids...)
+		c.waitForLeader()
+		c.killReplicas(1) // It alone keeps its address, but its log is then too short to win an election.
+		leader, _ := c.waitForLeader(c.ids[1:]...)
+		c.writeValues(leader, "a")
+		c.killReplicas(c.ids[1:]...)
+		for _, id := range c.ids[1:] {
+			c.addresses.Store(id, []string{fmt.Sprint("new-address-", id)})
+			wasCopy, err := ConfirmFiles(c.getDirectories(id), c.getAddresses(id))
+			require.NoError(t, err)
+			require.True(t, wasCopy)
+		}
+		c.startReplicas(c.ids...)
+		c.requireValues(c.ids, "a")
+	})
+}
