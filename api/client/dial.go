@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -66,7 +67,7 @@ func (p *endpointPool) findReplacement(ctx context.Context, failoverCount uint64
 }
 
 func (p *endpointPool) probeEndpoint(ctx context.Context, network string, failoverCount uint64) error {
-	conn, err := p.dial(ctx, network, p.addresses[failoverCount%uint64(len(p.addresses))])
+	conn, err := p.dial(ctx, network, p.getAddress(failoverCount))
 	if err == nil {
 		conn.Close()
 	}
@@ -74,14 +75,35 @@ func (p *endpointPool) probeEndpoint(ctx context.Context, network string, failov
 }
 
 // findAcceptingEndpoint returns the first failover count after current whose address connects within dialRaceDelay.
-// The fastest one may refuse every request, and would then hide those before it.
 func (p *endpointPool) findAcceptingEndpoint(ctx context.Context, network string, current uint64) (next uint64, found bool) {
-	ctx, cancel := context.WithTimeout(ctx, dialRaceDelay)
+	return p.findEndpoint(ctx, current, dialRaceDelay, func(ctx context.Context, failoverCount uint64) error {
+		return p.probeEndpoint(ctx, network, failoverCount)
+	})
+}
+
+// probeProcess needs a TLS handshake, because the host of a paused replica still accepts connections.
+func (p *endpointPool) probeProcess(ctx context.Context, failoverCount uint64) error {
+	conn, err := p.dial(ctx, "tcp", p.getAddress(failoverCount))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return tls.Client(conn, p.transport.TLSClientConfig).HandshakeContext(ctx)
+}
+
+func (p *endpointPool) getAddress(failoverCount uint64) string {
+	return p.addresses[failoverCount%uint64(len(p.addresses))]
+}
+
+// findEndpoint returns the first failover count after current for which probe succeeds within timeout.
+// The fastest one may refuse every request, and would then hide those before it.
+func (p *endpointPool) findEndpoint(ctx context.Context, current uint64, timeout time.Duration, probe func(context.Context, uint64) error) (next uint64, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make([]chan error, len(p.addresses)-1)
 	for index := range results {
 		results[index] = make(chan error, 1)
-		go func() { results[index] <- p.probeEndpoint(ctx, network, current+1+uint64(index)) }()
+		go func() { results[index] <- probe(ctx, current+1+uint64(index)) }()
 	}
 	for index, result := range results {
 		if <-result == nil {

@@ -54,7 +54,7 @@ func traceConnection(ctx context.Context) (context.Context, *atomic.Bool) {
 func (p *endpointPool) Do(request *http.Request) (*http.Response, error) {
 	ctx, connected := traceConnection(request.Context())
 	request = request.Clone(ctx)
-	request.URL.Host = p.addresses[p.failoverCount.Load()%uint64(len(p.addresses))]
+	request.URL.Host = p.getAddress(p.failoverCount.Load())
 	request.Header.Set("Authorization", "Bearer "+p.token)
 	response, err := p.transport.RoundTrip(request)
 	if err != nil && !connected.Load() {
@@ -142,7 +142,7 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 		if done {
 			return err
 		}
-		p.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+		p.leaveEndpoint(ctx, failoverCount, !connect.IsWireError(err) && time.Since(startTime) >= connectTimeout)
 		if Classify(result) != Unknown && (!connect.IsWireError(result) || !errors.Is(err, errNotSent)) { // A replica's refusal names the cause.
 			result = err
 		}
@@ -165,6 +165,17 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 			return result
 		}
 	}
+}
+
+// leaveEndpoint selects the endpoint after that of failoverCount. If that hasTimedOut, the next ones may lead to the same paused process.
+func (p *endpointPool) leaveEndpoint(ctx context.Context, failoverCount uint64, hasTimedOut bool) {
+	next := failoverCount + 1
+	if hasTimedOut && !p.disableRetries && len(p.addresses) > 2 && p.failoverCount.Load() == failoverCount {
+		if running, found := p.findEndpoint(ctx, failoverCount, 2*dialRaceDelay, p.probeProcess); found {
+			next = running
+		}
+	}
+	p.failoverCount.CompareAndSwap(failoverCount, next)
 }
 
 // receiveWithRetries passes a stream's messages to handle, and reopens the stream when it fails.

@@ -184,3 +184,16 @@ func TestDeadlineDuringADialKeepsTheRefusal(t *testing.T) {
 	require.ErrorContains(t, err, "scripted")
 	assert.Equal(t, Refused, Classify(err))
 }
+
+func TestAddressesOfAPausedReplicaCostOneTimeout(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{})
+	for range 4 {
+		paused, err := net.Listen("tcp", "127.0.0.1:0") // Only the kernel accepts.
+		require.NoError(t, err)
+		defer paused.Close()
+		options.Endpoints = slices.Insert(options.Endpoints, 0, paused.Addr().String())
+	}
+	start := time.Now()
+	require.NoError(t, applyOnce(t, options))
+	assert.Less(t, time.Since(start), 2*connectTimeout)
+}

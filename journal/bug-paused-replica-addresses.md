@@ -1,0 +1,11 @@
+# A paused replica cost a client 3 s per address
+
+**Found by** an independent model tester of the operator's tools: with four providers, a command took 12.5 s.
+
+**Cause.** The client skipped only the addresses that accept no connection, and the kernel of a paused process accepts on each.
+
+**Fix.** After a timeout, it takes the next address that completes a TLS handshake within 1 s.
+
+**Cost.** One handshake per address, and up to 1 s, after a timeout or the failure of a long stream.
+
+**Test.** `TestAddressesOfAPausedReplicaCostOneTimeout`.
