@@ -27,6 +27,8 @@ type markDetector struct {
 	nextTestAt atomic.Int64
 	// Both counts are since the last reply to a marked request.
 	requestCount, missCount atomic.Int32
+	// hasPassed means that there has been such a reply.
+	hasPassed atomic.Bool
 	// nextReplyAt bounds the replies to each kind of request.
 	nextReplyAt [wire.MarkTestUnmarkedRequest + 1]atomic.Int64
 }
@@ -37,22 +39,48 @@ func advanceDeadline(deadline *atomic.Int64, now, interval time.Duration) (hasPa
 	return int64(now) >= previous && deadline.CompareAndSwap(previous, int64(now+interval))
 }
 
+// getVerdict returns the mark of expedited packets, and the interval of its tests. A new link has no mark until a
+// test passes, or until all retries are unanswered, as by a peer of version 0.2.0.
+func (d *markDetector) getVerdict() (dscp uint8, interval time.Duration) {
+	switch {
+	case d.missCount.Load() >= maxMarkMissCount:
+		return 0, unmarkedTestInterval
+	case d.requestCount.Load() >= maxMarkRetryCount:
+		return expeditedDSCP, markTestInterval
+	case d.hasPassed.Load():
+		return expeditedDSCP, markRetryInterval
+	}
+	return 0, markRetryInterval
+}
+
 // selectDSCP returns the mark for an expedited packet on hop, and sends the test of that mark if one is due.
 func (w *Worker) selectDSCP(hop Hop) uint8 {
-	detector := &hop.Peer.markDetector
-	dscp, interval := uint8(expeditedDSCP), markRetryInterval
-	if detector.missCount.Load() >= maxMarkMissCount {
-		dscp, interval = 0, unmarkedTestInterval
-	} else if detector.requestCount.Load() >= maxMarkRetryCount {
-		interval = markTestInterval
-	}
-	if advanceDeadline(&detector.nextTestAt, w.now, interval) {
-		w.sendMarkTest(hop.Peer, hop.Provider, wire.MarkTestMarkedRequest)
-		if detector.requestCount.Add(1) > 1 {
-			w.sendMarkTest(hop.Peer, hop.Provider, wire.MarkTestUnmarkedRequest)
-		}
-	}
+	dscp, interval := hop.Peer.markDetector.getVerdict()
+	w.sendDueMarkRequests(hop.Peer, hop.Provider, interval)
 	return dscp
+}
+
+// retryMarkTest runs at each poll of peer, so that the time to a verdict does not depend on the packet rate.
+func (w *Worker) retryMarkTest(peer *Peer) {
+	detector := &peer.markDetector
+	if _, interval := detector.getVerdict(); detector.requestCount.Load() > 0 && interval == markRetryInterval {
+		w.sendDueMarkRequests(peer, peer.Selection().SelectProvider(wire.AnyProvider, 0), interval)
+		w.startTimer(peer, time.Duration(detector.nextTestAt.Load()))
+	}
+}
+
+func (w *Worker) sendDueMarkRequests(peer *Peer, provider wire.ProviderID, interval time.Duration) {
+	detector := &peer.markDetector
+	if !advanceDeadline(&detector.nextTestAt, w.now, interval) {
+		return
+	}
+	w.sendMarkTest(peer, provider, wire.MarkTestMarkedRequest)
+	if detector.requestCount.Add(1) > 1 {
+		w.sendMarkTest(peer, provider, wire.MarkTestUnmarkedRequest)
+	}
+	if interval == markRetryInterval {
+		w.startTimer(peer, w.now+interval)
+	}
 }
 
 func (w *Worker) sendMarkTest(peer *Peer, provider wire.ProviderID, kind wire.MarkTest) {
@@ -74,6 +102,7 @@ func (w *Worker) receiveMarkTest(peer *Peer, value []byte) drop.Reason {
 			w.sendMarkTest(peer, peer.Selection().SelectProvider(wire.AnyProvider, 0), kind+wire.MarkTestMarkedReply)
 		}
 	case wire.MarkTestMarkedReply:
+		detector.hasPassed.Store(true)
 		detector.requestCount.Store(0)
 		detector.missCount.Store(0)
 		detector.nextTestAt.Store(int64(w.now + markTestInterval))

@@ -68,6 +68,9 @@ func (w *Worker) pollPeer(peer *Peer) {
 		return
 	}
 	w.startTimer(peer, w.actions.NextPollAt)
+	if peer.role != RoleNeighbor {
+		w.retryMarkTest(peer)
+	}
 	for provider, probe := range w.actions.Probes {
 		for range probe.DatagramCount {
 			hop := Hop{Peer: peer, Provider: wire.ProviderID(provider), IsExpedited: true}

@@ -37,6 +37,36 @@ func TestRollingRestartLosesNoPacketOnALineWithASmallMTU(t *testing.T) {
 	})
 }
 
+func dropMarkedDatagram(datagram memnet.Datagram) {
+	if datagram.DSCP != 0 {
+		clear(datagram.Data)
+	}
+}
+
+func (b *backbone) startSparseCalls() []*flow {
+	kind := trafficKind{voice.dscp, time.Second, voice.packetSize}
+	return []*flow{b.startFlow(kind, iad, sin), b.startFlow(kind, sin, iad)}
+}
+
+func TestSparseCallsCrossNewLinksThatDropTheirMark(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 3013, popCount: 3}, func(b *backbone) {
+		b.network.setObserver(dropMarkedDatagram)
+		flows := b.startSparseCalls()
+		b.assertNoLoss(observeFlows(flows, 10*time.Second, func() {}))
+		b.assertMaxGap(observeFlows(flows, 10*time.Second, func() { newPoPFailure(iad)(b) }), recoveryLimit)
+	})
+}
+
+func TestSparseCallsSurviveALineThatStartsToDropTheirMark(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 3014, popCount: 3}, func(b *backbone) {
+		flows := b.startSparseCalls()
+		time.Sleep(5 * time.Second)
+		b.assertMaxGap(observeFlows(flows, 15*time.Second, func() { b.network.setObserver(dropMarkedDatagram) }), recoveryLimit)
+	})
+}
+
 func TestCallsCrossALineThatDropsTheirMark(t *testing.T) {
 	for _, uplinkCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(uplinkCount, " uplinks"), func(t *testing.T) {
@@ -44,11 +74,7 @@ func TestCallsCrossALineThatDropsTheirMark(t *testing.T) {
 			runBackbone(t, backboneOptions{seed: 3012, popCount: 2, uplinkCount: uplinkCount}, func(b *backbone) {
 				flows := b.startMesh(voice)
 				b.assertMaxGap(observeFlows(flows, recoveryLimit, func() {
-					b.network.setObserver(func(datagram memnet.Datagram) {
-						if datagram.DSCP != 0 {
-							clear(datagram.Data)
-						}
-					})
+					b.network.setObserver(dropMarkedDatagram)
 				}), 2*time.Second)
 				b.assertNoLoss(observeFlows(flows, time.Minute, func() {}))
 
