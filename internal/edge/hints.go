@@ -65,8 +65,11 @@ func (t *treatmentTable) findHint(now time.Duration, site wire.SiteID, flow *ipp
 		destination = t.byDestination[wire.HintedDestination{Address: flow.Destination.As16(), DSCP: flow.DSCP}]
 	}
 	hint, isKnown := t.byFlow[wire.HintedFlow{FlowLabel: flow.Label(site), DSCP: flow.DSCP}]
+	if !isKnown && flow.Fragment != ippacket.Unfragmented { // A PoP of version 0.2.0 sends only this hint.
+		hint = t.byFlow[wire.HintedFlow{FlowLabel: flow.AddressLabel(site), DSCP: flow.DSCP}]
+	}
 	if !isKnown && (t.hasDuplicatedPort(now, flow) || t.matchesDuplicatedFlows(flow)) {
-		hint.treatment = wire.TreatmentDuplicated
+		hint.treatment |= wire.TreatmentDuplicated
 	}
 	age := now - destination.pinnedAt
 	if age < pinLifetime {

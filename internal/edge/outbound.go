@@ -20,8 +20,9 @@ type sender struct {
 	queue tun.Queue
 	flow  ippacket.Flow
 	// pin belongs to flow.
-	pin     pinState
-	batches [pipeline.MaxGoroutines][][]byte
+	pin       pinState
+	batches   [pipeline.MaxGoroutines][][]byte
+	fragments ippacket.FragmentCache
 }
 
 func (s *sender) run() error {
@@ -75,6 +76,9 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 	}
 	s.node.lan.recordPacket(s.Now(), s.flow.Source)
 	s.correctICMPSource(packet)
+	if s.flow.Fragment != ippacket.Unfragmented {
+		s.fragments.ResolveFragment(s.Now(), s.node.site, &s.flow)
+	}
 	var hint cachedHint
 	hint, s.pin = s.node.treatments.findHint(s.Now(), s.node.site, &s.flow)
 	s.sendCopies(active, hint, wire.Packet{Data: packet})

@@ -67,17 +67,26 @@ func buildValidCases() map[string]parseCase {
 }
 
 func TestParseAcceptsValidPackets(t *testing.T) {
-	labels := map[string]uint32{}
+	flows := map[string]Flow{}
 	for name, testCase := range buildValidCases() {
 		flow := ipv6Flow // stale values must not survive
 		require.True(t, Parse(testCase.packet, &flow), name)
 		require.Equal(t, testCase.fragment, flow.Fragment, name)
 		require.Equal(t, testCase.destinationPort, flow.DestinationPort, name)
-		labels[name] = flow.Label(1)
+		flows[name] = flow
 	}
-	require.Equal(t, labels["IPv4 first fragment"], labels["IPv4 later fragment"])
-	require.Equal(t, labels["IPv6 first fragment"], labels["IPv6 later fragment"])
-	require.Equal(t, labels["IPv6 ambiguous first"], labels["IPv6 ambiguous later"])
+	for firstName, laterName := range map[string]string{
+		"IPv4 first fragment": "IPv4 later fragment", "IPv6 first fragment": "IPv6 later fragment", "IPv6 ambiguous first": "IPv6 ambiguous later",
+	} {
+		first, later, whole := flows[firstName], flows[laterName], flows[firstName]
+		require.Equal(t, first.AddressLabel(1), later.Label(1), laterName)
+		var cache FragmentCache
+		cache.ResolveFragment(0, 1, &first)
+		cache.ResolveFragment(0, 1, &later)
+		whole.Fragment = Unfragmented
+		require.Equal(t, whole.Label(1), first.Label(1), firstName)
+		require.Equal(t, whole.Label(1), later.Label(1), laterName)
+	}
 }
 
 func TestParseRejectsMalformedPackets(t *testing.T) {

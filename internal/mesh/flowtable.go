@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,15 @@ type flowTable struct {
 	buckets [flowBucketCount]atomic.Uint32
 	// assignedCount makes new flows take turns, so that even two of them use two uplinks.
 	assignedCount atomic.Uint32
+
+	fragmentsMutex sync.Mutex
+	fragments      ippacket.FragmentCache
+}
+
+func (t *flowTable) resolveFragment(now time.Duration, flow *ippacket.Flow) {
+	t.fragmentsMutex.Lock()
+	defer t.fragmentsMutex.Unlock()
+	t.fragments.ResolveFragment(now, 0, flow)
 }
 
 // selectPeer returns the peer of flow, which moves only if it was idle or its uplink has become worse than another.
@@ -88,6 +98,8 @@ func (s *UplinkSet) selectBulkPeer(now time.Duration, ranking *uplinkRanking, pa
 		s.flows.CompareAndSwap(nil, new(flowTable))
 	}
 	var flow ippacket.Flow
-	ippacket.Parse(packet, &flow)
+	if ippacket.Parse(packet, &flow) && flow.Fragment != ippacket.Unfragmented {
+		s.flows.Load().resolveFragment(now, &flow)
+	}
 	return s.flows.Load().selectPeer(now, &flow, ranking)
 }

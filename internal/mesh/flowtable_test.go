@@ -61,3 +61,22 @@ func TestNewFlowsFollowDeclaredRates(t *testing.T) {
 	}
 	assert.Equal(t, [2]int{12, 4}, counts)
 }
+
+func TestFragmentsTakeTheUplinkOfTheirFlow(t *testing.T) {
+	var set UplinkSet
+	ranking := &uplinkRanking{bulkPeers: newUplinkPeers()}
+	var expectedIndexes [2]uint8
+	var fragments [2][2][]byte // by position in the datagram, then by flow
+	for index := range expectedIndexes {
+		packet := ippacket.AppendUDP(nil, newTestFlow(ippacket.ProtocolUDP, uint16(index)), make([]byte, 2000))
+		packet[5], packet[6] = byte(index), 0 // A distinct identification, and no "don't fragment".
+		expectedIndexes[index] = set.selectBulkPeer(time.Hour, ranking, packet).uplink.Index
+		fragments[0][index], fragments[1][index], _ = ippacket.SplitIPv4(packet, 1500)
+	}
+	assert.NotEqual(t, expectedIndexes[0], expectedIndexes[1])
+	for position := range fragments {
+		for index, fragment := range fragments[position] {
+			assert.Equal(t, expectedIndexes[index], set.selectBulkPeer(time.Hour, ranking, fragment).uplink.Index, "fragment %d of flow %d", position, index)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
+	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/pop/failover"
 	"vasterline.dev/vasterline/internal/scheduler"
 	"vasterline.dev/vasterline/internal/wire"
@@ -117,7 +118,12 @@ func (w *worker) correctTreatment(source *attachedSite, packet *classifiedPacket
 	if received&^wire.CopyTreatments != expected && packet.avoidedPoP == 0 &&
 		w.isNoticeDue(noticeFlowHint, uint32(source.id), packet.flowLabel+uint32(expected)) {
 		for edge := range source.edges.all { // Either may be the sender, now or after a takeover.
-			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected})
+			hint := wire.FlowHint{HintedFlow: wire.HintedFlow{FlowLabel: packet.flowLabel, DSCP: w.flow.DSCP}, Treatment: expected}
+			w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, hint)
+			if w.flow.Fragment != ippacket.Unfragmented { // The edge may not know the ports.
+				hint.FlowLabel = w.flow.AddressLabel(source.id)
+				w.sendDirectSiteMessage(edge.GetBestPeer(), source.id, hint)
+			}
 		}
 	}
 }
