@@ -33,7 +33,9 @@ func (d packetDevice) Read(buffers [][]byte, sizes []int, offset int) (int, erro
 }
 
 func (d packetDevice) Write(buffers [][]byte, offset int) (int, error) {
-	d.tunnel.markHealthy()
+	if !d.tunnel.needsHandshake.Load() {
+		d.tunnel.markHealthy()
+	}
 	for _, buffer := range buffers {
 		d.tunnel.site.HandlePacket(bytes.Clone(buffer[offset:]))
 	}

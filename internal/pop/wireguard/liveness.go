@@ -29,6 +29,8 @@ type observation struct {
 	// isHeard means any authentic datagram, and isAnswered the completion of a handshake that the PoP initiated.
 	isHeard, isAnswered      bool
 	isPortSuspect, hasBackup bool
+	// hasHandshake means a complete handshake of either initiator, which shows that the router receives.
+	hasHandshake bool
 	// hasResponse includes a response that a later probe has invalidated, as after a stall of the router.
 	hasResponse bool
 	roundTrip   time.Duration
@@ -43,6 +45,8 @@ type liveness struct {
 	// answersProbes is false until the first answer, and after an outage that ended without one. A router
 	// ignores initiations while it is under load, or after the PoP's clock was set back.
 	answersProbes bool
+	// needsHandshake keeps a tunnel down whose router may only send, because the site's backup has the traffic.
+	needsHandshake bool
 
 	heardAt, portVerifiedAt   time.Time
 	firstProbeAt, lastProbeAt time.Time
@@ -52,8 +56,13 @@ type liveness struct {
 
 // update returns whether to send a probe, which probeCount then includes.
 func (l *liveness) update(now time.Time, seen observation) (isProbeDue bool) {
-	if seen.isHeard {
-		l.heardAt, l.hasEndpoint, l.answersProbes, l.isUp = now, true, l.answersProbes && l.isUp, true
+	l.needsHandshake = l.needsHandshake && seen.hasBackup && !seen.hasHandshake
+	if seen.isHeard || seen.hasHandshake {
+		if l.heardAt, l.hasEndpoint = now, true; !l.needsHandshake {
+			l.answersProbes, l.isUp = l.answersProbes && l.isUp, true
+		} else if l.probeCount >= fastProbeCount {
+			l.probeCount = 0 // The line may have returned.
+		}
 	}
 	if seen.isAnswered {
 		if l.answersProbes, l.probeCount = true, 0; seen.isPortSuspect {
@@ -64,7 +73,7 @@ func (l *liveness) update(now time.Time, seen observation) (isProbeDue bool) {
 		l.probeCount = 0
 	}
 	silence := now.Sub(l.heardAt)
-	isSilent := silence > probeDelay || seen.hasBackup && silence > ownerProbeDelay
+	isSilent := l.needsHandshake || silence > probeDelay || seen.hasBackup && silence > ownerProbeDelay
 	l.isUp = l.isUp && silence <= maxSilence
 	needsPortCheck := seen.isPortSuspect && now.Sub(l.portVerifiedAt) > KeepaliveInterval
 	if !l.hasEndpoint || l.answersProbes && !isSilent && !needsPortCheck {
@@ -82,7 +91,7 @@ func (l *liveness) update(now time.Time, seen observation) (isProbeDue bool) {
 	case now.Sub(l.lastProbeAt) < interval:
 		return false
 	case l.answersProbes && isSilent && l.probeCount >= minLostProbeCount && now.Sub(l.firstProbeAt) > probeTimeout:
-		l.isUp = false
+		l.isUp, l.needsHandshake = false, seen.hasBackup
 	}
 	l.lastProbeAt = now
 	l.probeCount++

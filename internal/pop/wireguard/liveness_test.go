@@ -28,7 +28,7 @@ func (r *simulatedRouter) runUntilDown(timeout time.Duration) (elapsed time.Dura
 		r.now = r.now.Add(livenessInterval)
 		seen := r.seen
 		if !r.respondsAt.IsZero() && !r.now.Before(r.respondsAt) {
-			seen.isHeard, seen.isAnswered, r.respondsAt = true, true, time.Time{}
+			seen.isHeard, seen.hasHandshake, seen.isAnswered, r.respondsAt = true, true, true, time.Time{}
 		}
 		if r.update(r.now, seen) {
 			if r.totalProbeCount++; !r.isUnreachable {
@@ -60,6 +60,22 @@ func TestRouterThatIgnoresProbesKeepsTheKeepaliveTimeout(t *testing.T) {
 	router.runUntilDown(time.Minute)
 	router.update(router.now, observation{isHeard: true})
 	assert.Equal(t, maxSilence+livenessInterval, router.runUntilDown(time.Minute))
+}
+
+func TestOwnerThatOnlySendsStaysDownUntilAHandshake(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		router := newConnectedRouter(observation{hasBackup: true})
+		router.isUnreachable = true
+		router.runUntilDown(time.Minute)
+		for range 2 * fastProbeCount {
+			router.now = router.now.Add(livenessInterval)
+			assert.True(t, router.update(router.now, observation{isHeard: true, hasBackup: true}), "a probe is due")
+			assert.False(t, router.isUp)
+		}
+		router.update(router.now, observation{isHeard: true, hasBackup: true, hasHandshake: true, isAnswered: isAnswered})
+		router.isUnreachable = !isAnswered
+		assert.Equal(t, maxSilence, router.runUntilDown(maxSilence))
+	}
 }
 
 func TestRouterThatSendsIsProbedOnlyOnASuspectPort(t *testing.T) {

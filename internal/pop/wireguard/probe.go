@@ -94,8 +94,9 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 			remote, _ := netip.ParseAddrPort(current.endpoint) // The device has formatted it.
 			t.remoteAddress.Store(&remote)
 		}
+		hasHandshake := current.handshakeTime != previous.handshakeTime
 		t.checkRouter(&status, observation{
-			isHeard: current.receivedBytes != previous.receivedBytes, isAnswered: current.handshakeTime != previous.handshakeTime && t.isInitiator.Load(),
+			isHeard: current.receivedBytes != previous.receivedBytes, hasHandshake: hasHandshake, isAnswered: hasHandshake && t.isInitiator.Load(),
 			isPortSuspect: t.server.host.IsPortSuspect(t.GetLocalIndex()), hasBackup: t.site.HasBackup(), roundTrip: roundTrip, hasResponse: hasResponse,
 		})
 		previous = current
@@ -105,10 +106,11 @@ func (t *Tunnel) monitorRouter(ctx context.Context) {
 func (t *Tunnel) checkRouter(status *liveness, seen observation) {
 	wasUp := status.isUp
 	isProbeDue := status.update(time.Now(), seen)
+	t.needsHandshake.Store(status.needsHandshake)
 	switch {
-	case seen.isHeard:
+	case status.isUp:
 		t.markHealthy()
-	case wasUp && !status.isUp:
+	case wasUp || status.needsHandshake && t.GetState() != health.Down: // A concurrent packet may have marked it healthy.
 		t.lostAt.Store(new(time.Now()))
 		t.quality.Store(uint32(health.Down))
 		t.site.HandleLostRouter()

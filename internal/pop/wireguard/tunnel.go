@@ -69,6 +69,8 @@ type Tunnel struct {
 	// isInitiator means that the router's last handshake message was a response.
 	isInitiator atomic.Bool
 	roundTrips  roundTripMeter
+	// needsHandshake is that of the tunnel's liveness.
+	needsHandshake atomic.Bool
 
 	indexMutex sync.Mutex
 	indexes    []sessionIndex // oldest first
