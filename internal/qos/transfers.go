@@ -5,8 +5,9 @@ import "vasterline.dev/vasterline/internal/wire"
 // minTransferPacketBytes, on the wire, is a mean that no audio call reaches.
 const minTransferPacketBytes = 1000
 
-// GetTransferRate returns the part of a capped demand that may yield to bulk, as of the last Update: what the largest tenant
-// offers beyond the second largest, if it sends large packets. Tenants share a route equally, so no other tenant loses by that.
+// GetTransferRate returns the part of a capped demand that may yield to bulk, as of the last Update: what the flooding tenants
+// offer beyond the largest other one. Tenants share a route equally, so no other tenant loses by that. A tenant
+// floods if it sends large packets, and is the largest or alone exceeds the limits.
 func (a *Aggregate) GetTransferRate() (rateBps float64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -18,25 +19,25 @@ func (a *Aggregate) GetTransferRate() (rateBps float64) {
 		ratesBps[wire.TenantID(load.GetTenant())] += float64(load.GetOfferedBps())
 	}
 	demands := a.sumTenantDemands()
-	var largest wire.TenantID
 	for tenant, demand := range demands {
 		ratesBps[tenant] += demand.RateBps
 	}
+	var largestBps, limitBps, protectedBps float64
+	for _, tenantBps := range ratesBps {
+		largestBps = max(largestBps, tenantBps)
+	}
+	for _, state := range a.routes.states {
+		limitBps += state.limitBps
+	}
 	for tenant, tenantBps := range ratesBps {
-		if tenantBps > rateBps {
-			largest, rateBps = tenant, tenantBps
+		if demand := demands[tenant]; demand.RateBps <= 8*minTransferPacketBytes*demand.PacketsPerSecond || tenantBps < min(largestBps, limitBps) {
+			protectedBps = max(protectedBps, tenantBps)
 		}
 	}
-	if demand := demands[largest]; demand.RateBps <= 8*minTransferPacketBytes*demand.PacketsPerSecond {
-		return 0
+	for _, tenantBps := range ratesBps {
+		rateBps += max(tenantBps-protectedBps, 0)
 	}
-	var secondBps float64
-	for tenant, tenantBps := range ratesBps {
-		if tenant != largest {
-			secondBps = max(secondBps, tenantBps)
-		}
-	}
-	return rateBps - secondBps
+	return rateBps
 }
 
 // sumTenantDemands covers the member's own flows.

@@ -82,3 +82,13 @@ func TestMarkedTransfersThatFitDisplaceNoBulk(t *testing.T) {
 		})
 	})
 }
+
+func TestMarkedFloodsOfTwoTenantsDisplaceNoBulk(t *testing.T) {
+	t.Parallel()
+	runTwoTenants(t, nil, func(b *backbone, bulk []*flow) {
+		b.startFlows(markedTransfer, 50, markingSource, markingDestination)
+		b.startFlows(markedTransfer, 50, iad, lhr)
+		time.Sleep(3 * time.Second)
+		assert.Greater(b.t, measureDeliveredMbps(bulk), 3.5)
+	})
+}
