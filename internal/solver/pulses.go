@@ -32,11 +32,28 @@ func (s *solution) addPulseLoads(p *placement) {
 func (s *solution) computePulseLimit(p *placement, a *allocation) uint64 {
 	shareBps := math.MaxFloat64
 	for _, list := range [...]*hopList{&a.list, &a.secondCopy} {
-		s.visitLinks(list, func(link int) {
-			spareBps := s.resources[link].getSpareBps(targetUtilization*route.LatencyTolerance) + s.burstReservesBps[link]
-			pulses := s.pulseLoads[link]
-			shareBps = min(shareBps, max(spareBps/float64(pulses.routeCount), spareBps-pulses.excessBps+p.getPulseExcess(a)))
-		})
+		for index := range list.hopCount {
+			links := s.getHopResources(list.getHop(index))
+			for position, spareBps := range s.listPulseSpares(links) {
+				pulses := s.pulseLoads[links[position]]
+				shareBps = min(shareBps, max(spareBps/float64(pulses.routeCount), spareBps-pulses.excessBps+p.getPulseExcess(a)))
+			}
+		}
 	}
 	return uint64((a.rateBps + max(shareBps, 0)) / route.LatencyTolerance)
+}
+
+// listPulseSpares returns the rate that pulses can add on each link of a hop. The sender drops bulk at once when
+// its path or port is full. That also protects the receiver's port, if it has room for all that the sender can send.
+func (s *solution) listPulseSpares(links [3]int) (sparesBps [3]float64) {
+	const pulseUtilization, bulkUtilization = targetUtilization * route.LatencyTolerance, 0.85
+	for position, link := range links {
+		sparesBps[position] = s.withoutBulk.resources[link].getSpareBps(pulseUtilization)
+	}
+	path, outbound, inbound := s.resources[links[0]], s.resources[links[1]], s.resources[links[2]]
+	spareBps := inbound.getSpareBps(pulseUtilization) + s.burstReservesBps[links[2]]
+	if bulkUtilization*min(path.capacityBps, outbound.capacityBps) > path.loadBps-s.burstReservesBps[links[0]]+spareBps {
+		sparesBps[2] = spareBps
+	}
+	return sparesBps
 }

@@ -110,3 +110,21 @@ func TestRarePulsesSpareTheCallOfAnotherTenant(t *testing.T) {
 		knownbug.ExpectFailure(b.t, "journal/bug-pulsed-flood.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
 	})
 }
+
+// Each flow of a pulse has a quarter of the port's rate.
+func TestBulkYieldsToPulsesThatFit(t *testing.T) {
+	for name, test := range map[string]struct{ bulkSource, flowCount int }{"same PoP": {iad, 3}, "other PoP": {sin, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTenantsOnSharedPorts(t, func(b *backbone) {
+				b.startFlows(backup, 10, test.bulkSource, lhr)
+				var flows []*flow
+				for range test.flowCount {
+					flows = append(flows, b.startBursts(trafficKind{voice.dscp, 4 * time.Millisecond, 1180}, iad, lhr, 30, 250*time.Millisecond))
+				}
+				time.Sleep(stableTime)
+				b.assertNoLoss(observeFlows(flows, 5*time.Second, func() {}))
+			})
+		})
+	}
+}
