@@ -23,6 +23,8 @@ type receiver struct {
 	eliminator   redundancy.Eliminator
 	quarantine   quarantine
 	takeover     takeover
+	// quarantinedNumbers holds the highest sequence number of each stream that arrived in a quarantine.
+	quarantinedNumbers map[uint64]uint32
 	// expeditedAt is when an expedited packet last arrived.
 	expeditedAt time.Duration
 

@@ -99,6 +99,25 @@ func TestRestartedEdgeRepeatsNoHedgedPacket(t *testing.T) {
 	})
 }
 
+// receivePacket fails the test on a repeated packet.
+func TestRestartedEdgeRepeatsNoPacketWhoseCopyOutlastsTheQuarantine(t *testing.T) {
+	for _, provider := range []string{"a", "b", "c", "d"} {
+		t.Run(provider, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 44, popCount: 2, memberCounts: map[string]int{"iad": 2}}, func(b *backbone) {
+				b.startFlow(trading, lhr, iad)
+				time.Sleep(2 * time.Second)
+				b.network.applyFault("{action: set_paths, from: lhr, to: iad, one_way: true, add_delay_ms: 3000, providers: " + provider + "}")
+				time.Sleep(300 * time.Millisecond)
+				b.assertMaxGap(observeFlows(b.flows, 5*time.Second, func() {
+					b.sites[iad].stop()
+					b.startEdge(iad)
+				}), recoveryLimit)
+			})
+		})
+	}
+}
+
 // The copies from a PoP of several members are divergent, so the new edge process needs both.
 func TestRestartedEdgeGetsTwoCopyTrafficFromMembersAtOnce(t *testing.T) {
 	t.Parallel()
