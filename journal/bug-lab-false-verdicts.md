@@ -14,8 +14,8 @@
 
 - Overload across a cut of the backbone counts as avoidable.
 - A change binds a PoP as a whole, also a member that it cannot reach.
-- The wait for a site's new key counts as an outage if the controller fails meanwhile.
+- The wait for a site's new key counts as an outage if the controller fails meanwhile. The lab reads the site's assignment after the write, because only that has the ID of a recreated site.
 - One lost packet of under 100 exceeds the 1% limit. That is the rule as documented.
 - Losses are dated by expected arrival, so after a collapse `bench/starvation` can print over 100% for a window.
 
-**Tests.** `TestFailureOnAStarvedHostIsValidAndHasAHint`, `TestManyConcurrentReadsNeedNoSearch` and `TestEpochsOutlastTheRotationOfTheirLog`. `TestOverloadAcrossACutIsUnavoidable` is expected to fail.
+**Tests.** `TestFailureOnAStarvedHostIsValidAndHasAHint`, `TestManyConcurrentReadsNeedNoSearch` and `TestEpochsOutlastTheRotationOfTheirLog`. `TestOverloadAcrossACutIsUnavoidable`, `TestChangeBindsNoMemberWithoutARouteToIt` and `TestEdgeWithANewKeyStartsWithoutTheController` are expected to fail.

@@ -15,4 +15,22 @@
 | 9117 | Two kills, and a PoP that only sends | Passed |
 | 9136, 9569, 8163, 8340 | Not recorded | Not replayed. A whole seed takes over 5 minutes of one busy core. |
 
-**Test.** None shows these cases, because none has failed in virtual time.
+None of those has failed in virtual time, so their causes stay unknown.
+
+**Sweeps.** Single rounds of faults, mostly at two of 4 to 7 PoPs, ran in virtual time without bulk and with the lab's checker.
+Of 493 rounds with 3 or 4 faults, none had a gap. Three lost 1.4 to 1.6% of their few `default` packets under a lossy provider.
+Of 2,000 rounds with 4 to 6 faults other than loss, eight broke `recovery`, and each of those has a one-way fault. Four broke `latency_stretch`, and were not traced.
+
+| Faults | Gap | Cause |
+| --- | --- | --- |
+| A site only sends, and a provider fails | Until a fault ends | [Fixed](bug-site-that-only-sends.md) |
+| A site only sends, and both its PoPs restart or die (two rounds) | The same | A handshake needs both directions. |
+| A site only sends, its provider fails and one PoP restarts | The same | The copy on the other provider goes to the PoP without a session. |
+| A site only sends, and its member and its other PoP fail | The same | The edge leaves a member only for one that answers. |
+| A PoP without a controller only sends, and the destination's access link fails | The same | By reading, no notice can reach the ingress. |
+| A site's last PoP only receives, beyond a cable cut, and the ingress has no controller | The same | By reading, the copies of last resort take only the direct path. |
+| A site's primary PoP only sends, its other PoP restarts, and two members of the ingress are down | 3.1 s | The ingress sends nothing that reaches the restarted PoP. Why is unknown. |
+
+No fix was tried for the last six rows. The third and fourth need copies on more providers and members, which multiplies the load of the line.
+
+**Tests.** `TestSiteThatOnlySendsSurvivesRestartsOfBothItsPoPs` and `TestFlowsSurviveFurtherFaultsDuringAOneWayFault` are expected to fail.

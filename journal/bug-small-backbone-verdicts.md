@@ -7,7 +7,8 @@ Seed 5 [is fixed](bug-member-starts-during-an-outage.md). No fix was tried for t
 | --- | --- | --- |
 | 14, 51 | Calls return to a provider late. | [A member's hold-down](bug-member-port-hold-down.md) |
 | 23, 59, 69 | On a link with two providers, the faster copy of `trading` takes the lossy one. | The second copy avoids the first copy's provider. On the clean one, both would be lost in its failure. |
-| 55, 68 | Calls stay for over 5 s on a path with 5% corruption and 50% duplication. | Duplicates halve the loss, which is then [found late](bug-slight-loss.md). |
-| 46 | One of two PoPs can only send, and its calls take a slower provider. | Unknown |
+| 55, 68 | Calls stay on a path with 5% corruption. | A fault of the harness, now fixed: paths with a capacity limit corrupted and duplicated nothing. Only the verdict of the row above remained. |
+| 46 | One of two PoPs can only send, and a call takes a slower provider. | Traced: the destination is offline. The first copy stays in one PoP and is not delivered, so the checker judges the second. That crosses a link without acknowledgements, on any provider. |
 
 **Test.** `TestFasterCopyLeavesALossyProviderOfTwo`, as an expected failure, for the second row.
+`TestCallToAnOfflineSiteKeepsItsStretchOnAOneWayBackbone` is expected to fail for seed 46. `TestPathsWithCapacityLimitsCorruptDatagrams` covers the harness.

@@ -169,7 +169,7 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 		datagram.Delay += n.getHostDelay(source.Index, destination.Index)
 	}
 	if n.queues != nil && total == &n.backboneTotal {
-		n.carryThroughQueues(*datagram, queueKey{source.Index, destination.Index, provider}, conditions.CapacityMbps)
+		n.carryThroughQueues(*datagram, queueKey{source.Index, destination.Index, provider}, conditions)
 		return false
 	}
 	if total == &n.accessTotal && !n.enqueueOnLine(datagram, source, destination) {
@@ -179,16 +179,21 @@ func (n *network) carryDatagram(datagram *memnet.Datagram) bool {
 		datagram.Delay = max(datagram.Delay, time.Until(link.lastArrival))
 		link.lastArrival = time.Now().Add(datagram.Delay)
 	}
-	if 100*n.random.Float64() < conditions.DuplicatePercent {
-		n.memory.Inject(*datagram)
-	}
 	if n.observe != nil {
 		n.observe(*datagram)
+	}
+	n.duplicateAndCorrupt(datagram, conditions)
+	return true
+}
+
+// duplicateAndCorrupt precedes the delivery of datagram.
+func (n *network) duplicateAndCorrupt(datagram *memnet.Datagram, conditions underlay.Conditions) {
+	if 100*n.random.Float64() < conditions.DuplicatePercent {
+		n.memory.Inject(*datagram)
 	}
 	if 100*n.random.Float64() < conditions.CorruptPercent {
 		datagram.Data[n.random.IntN(len(datagram.Data))] ^= 1 << n.random.IntN(8)
 	}
-	return true
 }
 
 // translateAddress returns the address that the site's NAT shows to pop.

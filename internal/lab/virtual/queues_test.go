@@ -71,10 +71,10 @@ func (n *network) enqueueOnLine(datagram *memnet.Datagram, source, destination u
 }
 
 // carryThroughQueues delivers datagram after the outbound port, the path and the inbound port.
-func (n *network) carryThroughQueues(datagram memnet.Datagram, path queueKey, pathMbps float64) {
+func (n *network) carryThroughQueues(datagram memnet.Datagram, path queueKey, conditions underlay.Conditions) {
 	sentAt, ok := n.enqueueDatagram(queueKey{path.source, anyPoP, path.provider}, time.Now(), &datagram, n.state.GetPortCapacity(path.source, path.provider))
 	if ok {
-		sentAt, ok = n.enqueueDatagram(path, sentAt, &datagram, pathMbps)
+		sentAt, ok = n.enqueueDatagram(path, sentAt, &datagram, conditions.CapacityMbps)
 	}
 	if !ok {
 		return
@@ -94,6 +94,9 @@ func (n *network) carryThroughQueues(datagram memnet.Datagram, path queueKey, pa
 		portMbps := n.state.GetPortCapacity(path.destination, path.provider)
 		if receivedAt, ok := n.enqueueDatagram(queueKey{anyPoP, path.destination, path.provider}, time.Now(), &datagram, portMbps); ok {
 			datagram.Delay = time.Until(receivedAt)
+			if conditions.DuplicatePercent > 0 || conditions.CorruptPercent > 0 {
+				n.duplicateAndCorrupt(&datagram, conditions)
+			}
 			n.memory.Inject(datagram)
 		}
 	})

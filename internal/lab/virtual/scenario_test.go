@@ -14,6 +14,7 @@ import (
 	"vasterline.dev/vasterline/internal/lab/checker"
 	"vasterline.dev/vasterline/internal/lab/evidence"
 	"vasterline.dev/vasterline/internal/lab/plan"
+	"vasterline.dev/vasterline/internal/lab/report"
 	"vasterline.dev/vasterline/internal/lab/scenario"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 	"vasterline.dev/vasterline/internal/udpio/memnet"
@@ -34,10 +35,17 @@ type player struct {
 	timeline *evidence.Timeline
 }
 
-// playScenario fails the test on each violation that the lab's checker finds. It omits changes of prefixes and,
+// playScenario fails the test on each result of findViolations.
+func playScenario(t *testing.T, description *scenario.Scenario, preparations ...func(*backbone)) {
+	for _, violation := range findViolations(t, description, preparations...) {
+		t.Errorf("%s at %.3f s: %s: %s", violation.Promise, violation.TimeSeconds, violation.Flow, violation.Message)
+	}
+}
+
+// findViolations plays a scenario and runs the lab's checker. It omits changes of prefixes and,
 // without -scenario-bulk, bulk traffic and capacity limits. A fault of replicas is a partition of all PoPs.
 // Each of preparations changes the converged backbone before the traffic starts.
-func playScenario(t *testing.T, description *scenario.Scenario, preparations ...func(*backbone)) {
+func findViolations(t *testing.T, description *scenario.Scenario, preparations ...func(*backbone)) (violations []report.Violation) {
 	planned, err := plan.Build(description, 0)
 	require.NoError(t, err)
 	options := backboneOptions{
@@ -76,10 +84,9 @@ func playScenario(t *testing.T, description *scenario.Scenario, preparations ...
 		p.collectTraffic(plannedFlows)
 		result := checker.Check(p.input)
 		t.Logf("bulk: %+v", result.Bulk)
-		for _, violation := range result.Violations {
-			t.Errorf("%s at %.3f s: %s: %s", violation.Promise, violation.TimeSeconds, violation.Flow, violation.Message)
-		}
+		violations = result.Violations
 	})
+	return violations
 }
 
 // assignTenants matters only to the division of a full route.
