@@ -60,8 +60,11 @@ func (l *Link) detectPeerFailure(now time.Duration) time.Duration {
 	return min(unresponsiveAt, downAt)
 }
 
-// ForgetPeerFailures treats the last failure of all paths and the next as first ones. Poll must follow.
+// ForgetPeerFailures treats the last failure of all paths, and the next of any, as first ones. Poll must follow.
 func (l *Link) ForgetPeerFailures(now time.Duration) {
+	for _, current := range l.paths {
+		current.liveness.health.ForgetFlaps()
+	}
 	l.peerHealth.ForgetFlaps()
 	l.peerHealth.LimitHoldDown(now + health.HoldDown)
 }

@@ -89,6 +89,15 @@ func (m *pool) confirmPort(now, sentAt time.Duration, provider wire.ProviderID) 
 	return confirmed.recoveredAt.load()
 }
 
+// ForgetPortFailures treats the next failure of each port as a first one.
+func (m *pool) ForgetPortFailures() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for provider := range m.ports {
+		m.ports[provider].health.ForgetFlaps()
+	}
+}
+
 // IsPortDown reports whether nothing that the node sends on provider arrives.
 func (m *pool) IsPortDown(provider wire.ProviderID) bool { return m.ports[provider].isDown.Load() }
 

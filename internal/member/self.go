@@ -39,6 +39,9 @@ type Self struct {
 	// These are when the member was last not ready, and last had as many working ports as any other.
 	unreadyAt, unimpairedAt time.Duration
 	balancedAt              time.Duration
+	// ports fails while the member lacks a port that a sibling has. Its hold-down replaces those of the paths, whose
+	// failures a standby forgets, so a flapping port keeps only this member from traffic.
+	ports health.Health
 	// hasStartedWithPoP waives the standby. Otherwise the first member to end its own would get all traffic.
 	hasStartedWithPoP bool
 	// totalRate is that of all eligible members at the last update.
@@ -83,7 +86,13 @@ func (s *Self) Update(now time.Duration, conditions *Conditions) wire.MemberStat
 	if isWarm {
 		status.WorkingPortCount = conditions.WorkingPortCount
 	}
-	if (isWarm || s.hasStartedWithPoP) && now-s.unimpairedAt < impairmentDelay {
+	isImpaired := now-s.unimpairedAt >= impairmentDelay
+	if !isImpaired {
+		s.ports.RecordRecovery(now, now, health.HoldDown)
+	} else if isWarm {
+		s.ports.RecordFault(s.unimpairedAt, health.TimedOut)
+	}
+	if (isWarm || s.hasStartedWithPoP) && !isImpaired && now >= s.ports.ReleaseTime() {
 		s.balanceLoad(now, view, conditions)
 		status.Weight = uint16(max(baseWeight*conditions.getRelativeSize(s.Index)*math.Exp(s.logWeightFactor), 1))
 	}

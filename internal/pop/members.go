@@ -93,6 +93,9 @@ func (n *Node) updateMemberStatus() {
 		n.self.undesignatedAt.Store(int64(now))
 	}
 	n.siblings.members.ForgetStandbyFailures(n.self.Index, n.allRemotePeers)
+	if n.siblings.members.GetView().IsStandby(n.self.Index) {
+		n.mesh.Monitor.ForgetPortFailures()
+	}
 	for remote := range config.allLinks {
 		remote.pop.members.ForgetStandbyFailures(remote.index, slices.Values([]*mesh.Peer{remote.peer}))
 		if profile := n.selectProfile(remote); profile != remote.config.Profile {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/lab/underlay"
 )
 
@@ -44,22 +43,44 @@ func TestMemberThatStartsWithAFailedPortStaysAStandby(t *testing.T) {
 	})
 }
 
-// The paths of provider a fail once for the PoP, and twice for its member 0.
+// The paths of provider a fail once for the PoP, and twice for one of its members.
 func TestPortFailureOfAMemberLengthensNoHoldDownOfItsPoP(t *testing.T) {
 	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 14, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
-		call := b.startFlow(voice, lhr, iad)
-		time.Sleep(stableTime)
-		bestPaths := b.listFlowPaths(call)
-		require.Equal(b.t, []underlay.PathID{b.network.topology.GetPathID(lhr, iad, 0)}, bestPaths)
-		for _, event := range []string{"set_member, pop: lhr, member: 0", "set_paths"} {
-			repair := b.network.applyFault("{providers: a, down: true, action: " + event + "}")
-			time.Sleep(10 * time.Second)
-			repair()
-			time.Sleep(stableTime + time.Second)
-		}
-		knownbug.ExpectFailure(b.t, "journal/bug-member-port-hold-down.md", knownbug.Deterministic, func(t require.TestingT) {
-			assert.Equal(t, bestPaths, b.listFlowPaths(call))
+	for _, index := range []string{"0", "1"} {
+		runBackbone(t, backboneOptions{seed: 14, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+			// Within the solver's hysteresis, the call would stay on another provider without any hold-down.
+			b.network.applyFault("{action: set_paths, from: lhr, providers: [b, c, d], add_delay_ms: 15}")
+			call := b.startFlow(voice, lhr, iad)
+			time.Sleep(stableTime)
+			bestPaths := b.listFlowPaths(call)
+			require.Equal(b.t, []underlay.PathID{b.network.topology.GetPathID(lhr, iad, 0)}, bestPaths)
+			for _, event := range []string{"set_member, pop: lhr, member: " + index, "set_paths"} {
+				repair := b.network.applyFault("{providers: a, down: true, action: " + event + "}")
+				time.Sleep(10 * time.Second)
+				repair()
+				time.Sleep(stableTime + time.Second)
+			}
+			assert.Equal(b.t, bestPaths, b.listFlowPaths(call), "after a failure of member %s", index)
 		})
+	}
+}
+
+func TestFlappingPortOfAMemberLosesNothingAfterItsSecondFailure(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 14, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		calls := []*flow{b.startFlow(voice, lhr, iad), b.startFlow(voice, iad, lhr)}
+		for _, index := range []string{"0", "1"} {
+			flapPort := func() {
+				for range 2 {
+					repair := b.network.applyFault("{providers: a, down: true, action: set_member, pop: lhr, member: " + index + "}")
+					time.Sleep(4 * time.Second)
+					repair()
+					time.Sleep(8 * time.Second)
+				}
+			}
+			time.Sleep(time.Minute)
+			flapPort()
+			b.assertNoLoss(observeFlows(calls, time.Second, flapPort))
+		}
 	})
 }
