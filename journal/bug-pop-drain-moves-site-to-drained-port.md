@@ -16,3 +16,20 @@ A PoP does not probe an idle edge: if the other ports failed during the session 
 still reports the site. A drain therefore also names each site that still sends to the drained PoP or member after 4.5 s.
 
 **Tests.** `TestPoPDrainKeepsASiteOffAPortThatWasDrainedEarlier` and `TestDrainNamesASiteThatKeepsSendingAlthoughItsOtherPoPReportsIt`.
+
+## Members
+
+The same kind of tester found that members were not compared with PoPs or ports.
+
+| Drains | Fix | Test |
+| --- | --- | --- |
+| A member, then the site's other PoP | A member that was drained earlier counts like such a port. | `TestPoPDrainKeepsASiteOffAMemberThatWasDrainedEarlier` |
+| A port, then a member | Edges and PoPs stay on the drained member if they reach its siblings only on that port. A sibling that reaches an edge only on that port passes its packets back. | `TestMemberDrainKeepsASiteOffAPortThatWasDrainedEarlier` |
+
+The later drain then waits while that traffic lasts.
+
+## Open
+
+If a remote PoP reaches the sibling only on the drained port, and has a route through a transit PoP, both drains can be safe. Stopping both at once then loses about 0.3 s of that PoP's
+packets (one case of `TestMemberDrainKeepsASiteOffAPortThatWasDrainedEarlier`, marked as expected to fail). The likely cause, which was not traced, is that the ingress loses its direct link to the
+sibling while its idle link to the stopped member looks healthy. No fix has been tried.

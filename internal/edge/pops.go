@@ -35,7 +35,7 @@ type popLink struct {
 	isReady     atomic.Bool
 	// drainedAt is when the edge learned of the drain, or 0. It ranks drains without an order.
 	drainedAt time.Duration
-	// dependsOnEarlierDrain means that the link uses only ports that were drained before another PoP of the site.
+	// dependsOnEarlierDrain means that the member, or all ports that the link uses, were drained before another PoP of the site.
 	dependsOnEarlierDrain bool
 	// isSplit is the last wire.AccessStatus.IsSplit.
 	isSplit atomic.Bool
@@ -120,12 +120,26 @@ func (r *receiver) findBestPoP(excluded *popLink) (best *popLink) {
 	return best
 }
 
-func (r *receiver) selectPoP() {
+// markEarlierDrains finds the links that a later drain must not move the site to.
+func (r *receiver) markEarlierDrains() {
 	for _, current := range r.pops {
-		current.dependsOnEarlierDrain = slices.ContainsFunc(r.pops, func(other *popLink) bool {
-			return other.id != current.id && current.config.DependsOnEarlierDrain(current.getPeer().Selection(), other.endpoint.GetDrainOrder())
-		})
+		var siblings wire.MemberSet
+		view := current.members.GetView()
+		current.dependsOnEarlierDrain = false
+		for _, other := range r.pops {
+			if order := other.endpoint.GetDrainOrder(); other.id != current.id {
+				current.dependsOnEarlierDrain = current.dependsOnEarlierDrain || view.IsDrainedBefore(current.memberIndex, order) ||
+					current.config.DependsOnEarlierDrain(current.getPeer().Selection(), order)
+			} else if other.config.DependsOnEarlierDrain(other.getPeer().Selection(), view.LatestDrainOrder) {
+				siblings.Add(other.memberIndex)
+			}
+		}
+		current.members.SetOnEarlierDrain(siblings)
 	}
+}
+
+func (r *receiver) selectPoP() {
+	r.markEarlierDrains()
 	best := r.confirmSwitch(r.findBestPoP(nil))
 	r.node.standby.Store(r.findBestPoP(best))
 	r.node.secondMember.Store(r.findSecondMember(best))

@@ -36,6 +36,8 @@ type Group struct {
 	unconfirmed wire.MemberSet
 	lossy       wire.MemberSet
 	lastFailed  wire.MemberIndex
+	// onEarlierDrain is the argument of SetOnEarlierDrain.
+	onEarlierDrain wire.MemberSet
 	// avoidedUntil is not 0 for a member that a transit PoP does not reach. Its own status says nothing about that link.
 	avoidedUntil [wire.MaxMembers]time.Duration
 	states       [wire.MaxMembers]health.State
@@ -118,6 +120,17 @@ func (g *Group) SetState(index wire.MemberIndex, state health.State) (toCheck wi
 // SetLossy records the members whose links are lossy, unlike the link to the representative.
 func (g *Group) SetLossy(lossy wire.MemberSet) {
 	g.update(func() { g.lossy = lossy })
+}
+
+// SetOnEarlierDrain records the members whose links use only ports that were drained before View.LatestDrainOrder. Those
+// ports may have been reported as safe to stop, so traffic stays on the drained member.
+func (g *Group) SetOnEarlierDrain(members wire.MemberSet) {
+	g.mutex.Lock()
+	isUnchanged := g.onEarlierDrain == members
+	g.mutex.Unlock()
+	if !isUnchanged {
+		g.update(func() { g.onEarlierDrain = members })
+	}
 }
 
 // SetStatus records what a member has just announced, and returns the members whose links must be checked now.
@@ -206,6 +219,7 @@ func (g *Group) buildView() (view View) {
 		view.inverseWeights[index] = 1 / float32(max(status.Weight, 1))
 		if g.states[index] > health.Suspect {
 			view.Working.Add(index)
+			view.LatestDrainOrder = max(view.LatestDrainOrder, g.drainOrders[index])
 		}
 		if g.states[index] == health.Recovering {
 			heldDown.Add(index)
@@ -214,16 +228,20 @@ func (g *Group) buildView() (view View) {
 			avoided.Add(index)
 		}
 	}
-	view.Joined, view.Drained = g.joined, g.drained
+	view.Joined, view.Drained, view.drainOrders = g.joined, g.drained, g.drainOrders
 
-	view.Eligible = applyPreferences(g.selectLatestDrains(applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained)), g.lastDrained, ^heldDown)
+	usable := applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained)
+	selectEligible := func(candidates wire.MemberSet) wire.MemberSet {
+		return applyPreferences(g.selectLatestDrains(candidates), g.lastDrained, ^heldDown)
+	}
+	view.Eligible = selectEligible(usable)
 	view.Claiming &= view.Working
 	view.Designated = applyPreferences(view.Eligible, view.Claiming).First()
 	view.Representative = applyPreferences(view.Eligible, ^g.unconfirmed, 1<<view.Designated).First()
 	if g.unconfirmed.Contains(view.Representative) && g.joined.Contains(g.lastFailed) {
 		view.Representative = g.lastFailed
 	}
-	view.Eligible = applyPreferences(view.Eligible, ^avoided, ^g.lossy)
+	view.Eligible = applyPreferences(selectEligible(applyPreferences(usable, ^g.onEarlierDrain)), ^avoided, ^g.lossy)
 	return view
 }
 

@@ -35,8 +35,16 @@ type View struct {
 	Designated wire.MemberIndex
 	// Representative is the member whose link stands for the link to the whole PoP.
 	Representative wire.MemberIndex
+	// LatestDrainOrder is the greatest drain order of a working member, or 0.
+	LatestDrainOrder uint32
 
 	inverseWeights [wire.MaxMembers]float32
+	drainOrders    [wire.MaxMembers]uint32
+}
+
+// IsDrainedBefore reports whether a member was drained before the drain that has drainOrder.
+func (v *View) IsDrainedBefore(index wire.MemberIndex, drainOrder uint32) bool {
+	return v.Drained.Contains(index) && v.drainOrders[index] < drainOrder
 }
 
 // IsStandby reports whether a member works, but others get its traffic.

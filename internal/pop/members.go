@@ -113,6 +113,7 @@ func (n *Node) updateMemberStatus() {
 	n.sendSiteWatches(now)
 	n.sendPathSuspicions(config)
 	n.updateLossyMembers(now, config)
+	config.markEarlierDrains()
 	n.pruneSiblingSites(config)
 	n.probeSilentEdges(now)
 }

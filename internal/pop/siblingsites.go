@@ -79,9 +79,9 @@ func (n *Node) needsSibling(site *attachedSite) bool {
 	return state == health.Down || state == health.Suspect && site.hasEdge()
 }
 
-// mayUseSibling extends needsSibling to an edge whose link is lossy.
+// mayUseSibling extends needsSibling to an edge whose link is lossy, or uses ports that were drained before a member.
 func (n *Node) mayUseSibling(site *attachedSite) bool {
-	return n.needsSibling(site) || n.hasSiblings() && site.getState() == health.Lossy && site.hasEdge()
+	return n.needsSibling(site) || n.hasSiblings() && site.getState() == health.Lossy && site.hasEdge() || n.usesPortsDrainedBeforeMember(site)
 }
 
 func (w *worker) querySiblings(id wire.SiteID) {
@@ -133,7 +133,9 @@ func (w *worker) notifySiblings(site *attachedSite) {
 func (w *worker) answerSiteQuery(sender *memberLink, id wire.SiteID) {
 	site, grade := w.node.sites.find(id), failover.NewGrade(health.ReportedDown)
 	if site != nil && site.hasEdge() && !w.node.isCatchingUp(w.Now()) {
-		grade = w.gradeOwnAccess(site)
+		if grade = w.gradeOwnAccess(site); w.node.usesPortsDrainedBeforeMember(site) {
+			grade.Fault = min(grade.Fault, health.Drained)
+		}
 	}
 	if grade.IsWorking() {
 		site.probeUnlessConfirmed(w.Now() - maxConfirmationAge/4)
@@ -193,15 +195,21 @@ func (w *worker) handleSiteReply(sender *memberLink, reply wire.SiteReply) {
 	}
 }
 
-// deliverToSite is deliverPacket, at a sibling if only that reaches the site, or only that has a link without loss.
+// deliverToSite is deliverPacket, at a sibling if only that reaches the site, or only that has a link without loss or an earlier drain.
 // Loss moves no expedited packet, which has repair copies here, nor any beside a call, which only this link limits to the
 // rate of the line. attached may be nil.
 func (w *worker) deliverToSite(attached *attachedSite, delivery wire.SitePacket, packet wire.Packet) drop.Reason {
 	sibling := attached.findTunnelOwner()
-	if w.node.needsSibling(attached) {
+	switch {
+	case w.node.needsSibling(attached):
 		sibling = w.selectSibling(delivery.Site, attached)
-	} else if delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) &&
-		attached != nil && attached.hasEdge() && !attached.getPeer().HasRecentCall(w.Now()) {
+	case w.node.usesPortsDrainedBeforeMember(attached):
+		w.querySiblings(delivery.Site)
+		if found := w.node.findSiblingSite(delivery.Site); found.grade.Reason() > health.Drained {
+			sibling = found.sibling
+		}
+	case delivery.Treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 && w.node.mayUseSibling(attached) &&
+		attached != nil && attached.hasEdge() && !attached.getPeer().HasRecentCall(w.Now()):
 		w.querySiblings(delivery.Site)
 		if found := w.node.findSiblingSite(delivery.Site); found.grade.Reason() > health.PacketLoss && w.node.siblings.members.GetView().Eligible.Contains(found.sibling.index) {
 			sibling = found.sibling
