@@ -9,6 +9,8 @@
 **Fix.** The ingress of a capped expedited demand reports by how much its largest tenant exceeds the next, if that tenant sends large packets. If the demand
 is over 1.5 times its cap, that part competes with bulk as an equal. In the test, all 4 Mbit/s arrive.
 
+An independent model tester of operations found that two tenants' equal floods still took 88% of the bulk. Any tenant with large packets that alone exceeds the cap now counts as a flood too.
+
 **Cost.** Video calls in an expedited class that are overloaded that much lose more. Such a solve fills the network twice more. Another tenant's
 calls that start during the flood have the lower cap until the next epoch. The report has a new field, which 0.2.0 ignores.
 
@@ -16,6 +18,6 @@ calls that start during the flood have the lower cap until the next epoch. The r
 
 - Transfers that fit still displace bulk, and so can TCP, which slows down until it fits. No fix exists: they look like video calls, which may lose at most 1% while a route has room,
   and bulk must leave a link at 85%. Only the operator can tell them apart, with `class_rates_mbps`.
-- A demand of under 1.5 times its cap, two equal floods between the same PoPs, and floods of small packets keep their priority. So does `default`, whose excess spills to other PoPs.
+- A demand of under 1.5 times its cap, several floods that are each under the cap, and floods of small packets keep their priority. So does `default`, whose excess spills to other PoPs.
 
-**Tests.** `TestTenantThatMarksEverythingDisplacesNoBulk`, `TestOverloadOfRealCallsDoesNotYieldToBulk`, and for the open case `TestMarkedTransfersThatFitDisplaceNoBulk`.
+**Tests.** `TestTenantThatMarksEverythingDisplacesNoBulk`, `TestMarkedFloodsOfTwoTenantsDisplaceNoBulk`, `TestOverloadOfRealCallsDoesNotYieldToBulk`, and for the open case `TestMarkedTransfersThatFitDisplaceNoBulk`.

@@ -11,12 +11,13 @@ Together the pulses overflowed the receiver's port, which drops from any tenant.
 **Fix.** The ingress counts an expedited class in windows of 50 ms, and reports the peak rate of recurring pulses. The solver divides each link's spare capacity among
 the routes with pulses. The ingress paces them to that limit and drops their excess. A tenant within its [guaranteed rate](bug-short-flood-and-paused-call.md) is not delayed.
 
-**Failed attempt.** Equal parts of the spare capacity, without peak rates, dropped packets of unequal pulses that fitted together.
+**Failed attempt.** Equal parts of the spare capacity, without peak rates, dropped packets of unequal pulses that fitted together. Counting all bulk as load dropped pulses
+beside it, so bulk that the sender drops at once does not count, and pulses have the reserve of recurring bursts.
 
 **Rejected.** Planning for the peak rate would move other calls, and starve bulk between the pulses.
 
-**Cost.** One atomic addition per expedited packet. Pulses that would fit only because they never coincide are limited as if they did. The report has a new field, which 0.2.0 ignores.
+**Cost.** One atomic addition per expedited packet. Pulses that would fit only because they never coincide are limited as if they did, and one too large for a reserve yields to other PoPs' bulk. The report has a new field, which 0.2.0 ignores.
 
 **Open.** The first three pulses, and those more than about 2.5 s apart, count as new floods, and can each harm a call for their duration. So can small pulses from many PoPs at once.
 
-**Tests.** `TestPulsedFloodSparesTheCallOfAnotherTenant`, `TestPulsesThatFitLoseNothing`, and for the open case `TestRarePulsesSpareTheCallOfAnotherTenant`.
+**Tests.** `TestPulsedFloodSparesTheCallOfAnotherTenant`, `TestPulsesThatFitLoseNothing`, `TestBulkYieldsToPulsesThatFit`, and for the open case `TestRarePulsesSpareTheCallOfAnotherTenant`.

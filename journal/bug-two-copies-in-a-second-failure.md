@@ -8,10 +8,14 @@
 
 **Fix.** The ingress names a substitute in the unused provider field of the first segment. A PoP of 0.2.0 ignores it.
 
+Providers that flapped in turn still cost 67 packets, for two reasons. A provider in its hold-down was no substitute, so both copies took the last healthy one. And once a link's
+providers were all held down, a hedge on any provider replaced the planned second copy. A substitute may now be held down, and such a hedge is a third copy.
+
 **Rejected.** Sending the copy on two providers needs no field, but adds load that nobody has planned.
 
-**Cost.** Until the next epoch, the substitute may be slower than the best provider.
+**Cost.** Until the next epoch, the substitute may be slower than the best provider. A two-copy class sends three copies while both of its routes are held down.
 
-**Open.** The copies share a provider if the other copy's route uses all that are left, or if both take backups. So flapping providers can still cost packets.
+**Open.** The copies share a provider if the other copy's route uses all that are left, or if both take backups. A hedge still replaces the second copy if the copies end at different machines,
+because a third one would make an edge in quarantine drop the packet.
 
-**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers, and for the open case `TestTwoCopiesLoseNothingWhileProvidersFlap`.
+**Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers, and `TestTwoCopiesLoseNothingWhileProvidersFlap`, whose case with members is expected to fail.

@@ -77,9 +77,12 @@ func (s Selection) getSecondProvider() wire.ProviderID {
 	return wire.ProviderID(s >> selectionSecondShift & 15)
 }
 
-// SelectProviderExcept returns one of the best providers that is not in excluded, if there is one. Two copies get different ones if they can.
+// SelectProviderExcept returns one of the best providers that is not in excluded, or else one that is held down. Two copies get different ones if they can.
 func (s Selection) SelectProviderExcept(excluded ProviderSet, copyNumber uint8) (provider wire.ProviderID, ok bool) {
 	candidates, first, second := s.GetBestProviders()&^excluded, s.SelectProvider(wire.AnyProvider, 0), s.SelectProvider(wire.AnyProvider, 1)
+	if candidates == 0 {
+		candidates = ProviderSet(s>>selectionHeldShift) &^ excluded
+	}
 	if copyNumber != 0 && candidates.Len() > 1 {
 		candidates &^= 1 << first
 	}

@@ -67,8 +67,13 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 				first = hedge
 			}
 		default:
-			second, hasSecond, isHedged = hedge, true, true
 			w.tagCopies(packet, egress, hedge.egress)
+			// The hedge may share the provider of first, so it does not replace a planned copy that is only held down.
+			// A third divergent copy would make an edge in quarantine drop the packet.
+			if hasSecond && second.Reason() == health.HeldDown && hedge.Reason() > health.HeldDown && !packet.Tag.IsDivergent {
+				w.sendPlannedSecondCopy(&first, &second, packet)
+			}
+			second, hasSecond, isHedged = hedge, true, true
 			w.CountHedgedPacket()
 		}
 		if !hedge.IsWorking() {
@@ -93,6 +98,14 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 // of such a packet. Copy 0 then takes the hedge's route instead, and the sibling's copy keeps its own.
 func (p *classifiedPacket) mayAwaitTakeover(route *copyRoute) bool {
 	return p.hasSiblingCopy && route.egress.site.Doubt == health.Unresponsive && p.destination.CountEdges() > 1
+}
+
+// sendPlannedSecondCopy sends second in addition to a hedge.
+func (w *worker) sendPlannedSecondCopy(first, second *copyRoute, packet *classifiedPacket) {
+	w.tagCopies(packet, first.egress, second.egress)
+	planned := *packet
+	planned.otherCopyProviders = listProviders(first.Segments)
+	w.sendProbedCopy(second.egress, &second.Candidate, 1, &planned)
 }
 
 // listProviders returns the providers that the hops of segments prefer.

@@ -70,7 +70,7 @@ func (w *worker) forwardRouted(header wire.RouteHeader, value []byte) drop.Reaso
 // selectSubstitute moves no standard packet onto a full port while planned still delivers. Nothing polices
 // that service, so it would overflow the ports one after another (journal/spill.md).
 func (w *worker) selectSubstitute(selection link.Selection, planned wire.ProviderID, header wire.RouteHeader) wire.ProviderID {
-	if substitute, ok := header.GetSubstitute(); ok && !selection.IsDelivering(planned) && selection.GetBestProviders().Contains(substitute) {
+	if substitute, ok := header.GetSubstitute(); ok && !selection.IsDelivering(planned) && (selection.GetBestProviders().Contains(substitute) || selection.IsHeldDown(substitute)) {
 		return substitute
 	}
 	substitute := selection.SelectProvider(planned, header.Copy())

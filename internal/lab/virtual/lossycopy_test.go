@@ -41,10 +41,21 @@ func TestFasterCopyLeavesALossyProviderOfTwo(t *testing.T) {
 	})
 }
 
-// Each provider fails while the previous one is still down.
 func TestTwoCopiesLoseNothingWhileProvidersFlap(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 2, popCount: 5}, func(b *backbone) {
+	t.Run("single machines", func(t *testing.T) {
+		t.Parallel()
+		assert.Zero(t, countLossInFlaps(t, backboneOptions{seed: 2, popCount: 5}))
+	})
+	t.Run("members", func(t *testing.T) {
+		t.Parallel()
+		lostCount := countLossInFlaps(t, backboneOptions{seed: 2, popCount: 5, memberCounts: map[string]int{"iad": 2}})
+		knownbug.ExpectFailure(t, "journal/bug-two-copies-in-a-second-failure.md", knownbug.Nondeterministic, func(t require.TestingT) { assert.Zero(t, lostCount) })
+	})
+}
+
+// countLossInFlaps fails each provider while the previous one is still down.
+func countLossInFlaps(t *testing.T, options backboneOptions) (lostCount int) {
+	runBackbone(t, options, func(b *backbone) {
 		flows := b.startMesh(trading)
 		b.isHeadless.Store(true)
 		outcomes := observeFlows(flows, time.Second, func() {
@@ -58,8 +69,7 @@ func TestTwoCopiesLoseNothingWhileProvidersFlap(t *testing.T) {
 			}
 		})
 		b.assertMaxGap(outcomes, recoveryLimit)
-		knownbug.ExpectFailure(b.t, "journal/bug-two-copies-in-a-second-failure.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			assert.Zero(t, countLostPackets(outcomes))
-		})
+		lostCount = countLostPackets(outcomes)
 	})
+	return lostCount
 }
