@@ -10,5 +10,8 @@ Seed 5 [is fixed](bug-member-starts-during-an-outage.md). No fix was tried for t
 | 55, 68 | Calls stay on a path with 5% corruption. | A fault of the harness, now fixed: paths with a capacity limit corrupted and duplicated nothing. Only the verdict of the row above remained. |
 | 46 | One of two PoPs can only send, and a call takes a slower provider. | Traced: the destination is offline. The first copy stays in one PoP and is not delivered, so the checker judges the second. That crosses a link without acknowledgements, on any provider. |
 
+In the second row, two promises conflict. With only two providers and no transit PoP, a copy that leaves the lossy one shares the other, whose failure then loses every packet until it is detected.
+Where it stays, the flow loses nothing, as the test asserts, and no packet arrives later than on the clean provider. So it stays.
+
 **Test.** `TestFasterCopyLeavesALossyProviderOfTwo`, as an expected failure, for the second row.
 `TestCallToAnOfflineSiteKeepsItsStretchOnAOneWayBackbone` is expected to fail for seed 46. `TestPathsWithCapacityLimitsCorruptDatagrams` covers the harness.
