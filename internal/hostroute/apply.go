@@ -69,7 +69,7 @@ func (k *kernel) addElements(device netlink.Link, added difference) error {
 		}),
 		applyToEach("add route", added.routes, func(r route) error {
 			if r.routeType == unix.RTN_BLACKHOLE {
-				return cmp.Or(addNexthopOnce(), ignoreDisabledIPv6(unix.AF_INET6, k.addBlackholeRoute(r)))
+				return ignoreDisabledIPv6(unix.AF_INET6, cmp.Or(addNexthopOnce(), k.addBlackholeRoute(r)))
 			}
 			encoded := k.encodeRoute(r)
 			if r.gateway.IsValid() { // The kernel's own search for the gateway depends on the edge's rules.

@@ -31,7 +31,7 @@ func (k *kernel) addBlackholeNexthop() error {
 	if errors.Is(err, unix.EEXIST) {
 		return nil
 	}
-	return ignoreDisabledIPv6(unix.AF_INET6, err)
+	return err
 }
 
 func (k *kernel) removeBlackholeNexthop() error {

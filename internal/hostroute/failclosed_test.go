@@ -328,3 +328,23 @@ func TestRouterOnTransitNetworkPassesReversePathFilter(t *testing.T) {
 		h.assertLookups(map[string]string{"10.1.0.5 from 172.16.5.2 iif guest": device})
 	}
 }
+
+func TestRoutesWithNexthopObjectsHaveTheirLinks(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, addDevice, "echo 0 > /proc/sys/net/ipv4/nexthop_compat_mode")
+	for _, nexthop := range []string{"1 via 172.16.5.2 dev guest", "2 via 172.16.5.3 dev guest", "3 group 1/2", "4 via 192.168.1.1 dev wan", "5 blackhole"} {
+		h.waitUntil("ip nexthop add id " + nexthop)
+	}
+	h.requireScript("ip route add 10.2.8.0/24 nhid 3; ip route add 10.1.8.0/24 nhid 1 metric 5; ip route add 10.2.9.0/24 nhid 4; ip route add 10.9.0.0/24 nhid 5")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.2.8.1" + fromOverlay: "guest", "10.1.8.1" + fromLAN: "guest", "10.2.9.1" + fromOverlay: unreachable})
+}
+
+func TestHostWithoutIPv6IsCompleteWithManyIPv6Ranges(t *testing.T) {
+	var prefixes strings.Builder
+	for index := range maxIPv6RefusalCount + 10 {
+		fmt.Fprintf(&prefixes, "fd01:0:%x::/48 ", 2*index)
+	}
+	h := newTestHost(t, newConfig(prefixes.String()), addDevice, "echo 1 > /proc/sys/net/ipv6/conf/all/disable_ipv6")
+	require.NoError(t, h.Reconcile())
+	require.NoError(t, h.Erase())
+}

@@ -200,7 +200,8 @@ func (k *kernel) readTable(family int, table uint8, installed state) error {
 
 func (k *kernel) readHostRoutes(family int, config *Config, current *host) error {
 	hasPoP := slices.ContainsFunc(config.PoPAddresses, func(address netip.Addr) bool { return getFamily(address) == family })
-	return k.handle.RouteListFilteredIter(family, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(listed netlink.Route) bool {
+	resolver := hopResolver{kernel: k, family: family}
+	err := k.handle.RouteListFilteredIter(family, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(listed netlink.Route) bool {
 		prefix := convertIPNet(listed.Dst)
 		if table := listed.Table - k.firstIdentifier; table >= 0 && table < tableCount {
 			if config.IsUnconfirmed && table == hubTable && listed.Type == unix.RTN_UNREACHABLE && IsDefaultRoute(prefix) {
@@ -208,7 +209,7 @@ func (k *kernel) readHostRoutes(family int, config *Config, current *host) error
 			}
 			return true
 		}
-		for _, hop := range append(listed.MultiPath, &netlink.NexthopInfo{LinkIndex: listed.LinkIndex, Gw: listed.Gw}) {
+		for _, hop := range resolver.listHops(&listed, prefix) {
 			if listed.Type != unix.RTN_UNICAST || hop.LinkIndex == 0 || current.isDevice(hop.LinkIndex) {
 				continue
 			}
@@ -229,6 +230,7 @@ func (k *kernel) readHostRoutes(family int, config *Config, current *host) error
 		}
 		return true
 	})
+	return cmp.Or(err, resolver.err)
 }
 
 func (k *kernel) readRules(family int, installed state) error {
