@@ -9,3 +9,8 @@
 **Cost.** One handshake per address, and up to 1 s, after a timeout or the failure of a long stream.
 
 **Test.** `TestAddressesOfAPausedReplicaCostOneTimeout`.
+
+## A silent connection to the only endpoint
+
+An independent model tester of the clients saw retries stay on one for 20 s, until its ping failed. A retry after a timeout now closes the idle connections first
+(`TestRetryLeavesASilentConnectionOfTheOnlyEndpoint`). One that also carries a stream or another call still waits for its ping.

@@ -142,7 +142,8 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 		if done {
 			return err
 		}
-		p.leaveEndpoint(ctx, failoverCount, !connect.IsWireError(err) && time.Since(startTime) >= connectTimeout)
+		hasTimedOut := !connect.IsWireError(err) && time.Since(startTime) >= connectTimeout
+		p.leaveEndpoint(ctx, failoverCount, hasTimedOut)
 		if Classify(result) != Unknown && (!connect.IsWireError(result) || !errors.Is(err, errNotSent)) { // A replica's refusal names the cause.
 			result = err
 		}
@@ -163,6 +164,9 @@ func (p *endpointPool) runAttempts(ctx context.Context, attempt func() (done boo
 		}
 		if ctxtime.Sleep(ctx, retryInterval) != nil {
 			return result
+		}
+		if hasTimedOut {
+			p.transport.CloseIdleConnections() // A NAT or firewall may have dropped the connection's state.
 		}
 	}
 }

@@ -197,3 +197,26 @@ func TestAddressesOfAPausedReplicaCostOneTimeout(t *testing.T) {
 	require.NoError(t, applyOnce(t, options))
 	assert.Less(t, time.Since(start), 2*connectTimeout)
 }
+
+func TestRetryLeavesASilentConnectionOfTheOnlyEndpoint(t *testing.T) {
+	_, options := startServer(t, pki.RoleController, &scriptedService{})
+	client, err := New(options)
+	require.NoError(t, err)
+	defer client.Close()
+	var isSilent atomic.Bool
+	dial := client.pool.dial
+	client.pool.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err == nil && !isSilent.Load() {
+			conn = silentConn{conn, &isSilent}
+		}
+		return conn, err
+	}
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+	isSilent.Store(true)
+	start := time.Now()
+	_, err = client.Apply(t.Context())
+	require.NoError(t, err)
+	assert.Less(t, time.Since(start), 2*firstAttemptTimeout)
+}
