@@ -37,6 +37,31 @@ func (t *transaction) applySetIdentity(key nodeKey, request *vasterlinev1.SetIde
 	return nil
 }
 
+// recordRemovedKeys lists the keys that the transaction revokes, replaces or deletes, and that were enrolled before any
+// restore. Another history may have enrolled them again.
+func (t *transaction) recordRemovedKeys() {
+	if t.next.lastRestore == nil {
+		return
+	}
+	var entries []*controlv1.KeyEnrollment
+	for _, change := range t.changes {
+		if change.Before.FindIdentityField(0) == nil {
+			continue
+		}
+		for _, index := range append(listNodeIndexes(change.Before), 0) {
+			identity := change.Before.GetNodeIdentity(index)
+			hasID := func(entry *controlv1.KeyEnrollment) bool { return entry.NodeId == identity.NodeId }
+			if identity != nil && identity.NodeId != change.After.GetNodeIdentity(index).GetNodeId() && identity.NodeId <= t.next.lastRestore.GetBackup().GetLastNodeId() &&
+				!slices.ContainsFunc(t.next.keyEnrollments.GetEntries(), hasID) {
+				entries = append(entries, &controlv1.KeyEnrollment{NodeId: identity.NodeId, KeyDigest: computeDigest(identity.PublicKey)})
+			}
+		}
+	}
+	if entries != nil {
+		t.next.addKeyEnrollments(&controlv1.KeyEnrollments{Entries: entries})
+	}
+}
+
 func (s *State) addKeyEnrollments(added *controlv1.KeyEnrollments) {
 	if added == nil {
 		return

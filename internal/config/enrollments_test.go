@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,7 @@ func TestLaterRestoresRevokeOnlyTheRouterWhoseKeyWasRevoked(t *testing.T) {
 		c.restoreBackups(backups...)
 		require.Nil(t, c.findSite("acme-1").Identity)
 		require.NotNil(t, c.findSite("acme-2").Identity)
-		require.Len(t, c.machine.State().keyEnrollments.Entries, 1)
+		require.Len(t, c.machine.State().keyEnrollments.Entries, 2, "one for each node ID of the key")
 	}
 }
 
@@ -81,4 +82,68 @@ func TestRouterStaysRevokedIfAPoPHasDroppedTheEnrollments(t *testing.T) {
 	c.sendFinishRestore(c.machine.State().BuildFinishRestore(held.UpdateSince(0, 0), lineage, dropped))
 	c.restoreBackups(newer)
 	require.Nil(t, c.findSite("acme-1").Identity)
+}
+
+func mapSitesByKey(state *State) map[string]string {
+	sitesByKey := map[string]string{}
+	for object := range state.Objects("site") {
+		if identity := object.GetIdentity(); identity != nil {
+			sitesByKey[string(identity.PublicKey)] = object.GetSite().Name
+		}
+	}
+	return sitesByKey
+}
+
+func TestRandomRestoresReviveNoRevokedKeyAndRevokeNoOther(t *testing.T) {
+	for seed := range uint64(300) {
+		runRandomRestores(t, seed)
+	}
+}
+
+func runRandomRestores(t *testing.T, seed uint64) {
+	c, random := newTestClient(t), rand.New(rand.NewPCG(seed, 1))
+	c.enrollNode("pop", "iad", 100_000)
+	sites := []string{"s0", "s1", "s2", "s3"}
+	formatPut := func(site string) string {
+		return fmt.Sprintf(`operations {put {site {name: %q tenant: "acme" pops: "iad"}}}`, site)
+	}
+	for _, site := range sites {
+		c.mustApply(formatPut(site))
+	}
+	// wasEverRevoked has keys and site names.
+	backups, isRevoked, wasEverRevoked := []*State{c.machine.State()}, map[string]bool{}, map[string]bool{}
+	for step := range 40 {
+		site, keyNumber, before := sites[random.IntN(len(sites))], random.IntN(5), mapSitesByKey(c.machine.State())
+		switch key := fmt.Sprintf("%032d", keyNumber); random.IntN(10) {
+		case 0, 1, 2, 3:
+			if before[key] == "" {
+				c.mustApply(fmt.Sprintf(`operations {set_identity {object {kind: "site" name: %q} public_key: %q is_wireguard_router: %t}}`, site, key, step%2 == 0))
+				isRevoked[key] = false
+			}
+		case 4:
+			c.mustApply(formatSiteRevocation(site))
+			wasEverRevoked[site] = true
+		case 5:
+			c.mustApply(fmt.Sprintf(`operations {delete {kind: "site" name: %q}}`, site))
+			c.mustApply(formatPut(site))
+			wasEverRevoked[site] = true
+		default:
+			backup := backups[random.IntN(len(backups))]
+			c.restoreBackups(backup)
+			restored := mapSitesByKey(c.machine.State())
+			before = nil // The keys that a restore drops are not revoked.
+			for key, site := range mapSitesByKey(backup) {
+				require.False(t, restored[key] != "" && isRevoked[key], "seed %d, step %d: key %s is valid again", seed, step, key)
+				require.True(t, restored[key] != "" || wasEverRevoked[key] || wasEverRevoked[site], "seed %d, step %d: key %s is lost", seed, step, key)
+				wasEverRevoked[key] = wasEverRevoked[key] || restored[key] == ""
+			}
+		}
+		after := mapSitesByKey(c.machine.State())
+		for key := range before {
+			if after[key] == "" {
+				isRevoked[key], wasEverRevoked[key] = true, true
+			}
+		}
+		backups = append(backups, c.machine.State())
+	}
 }

@@ -87,6 +87,7 @@ func (t *transaction) finalizeState() *Error {
 		t.changes = append(t.changes, &vasterlinev1.Change{Before: before, After: after})
 		t.auditChanges = append(t.auditChanges, describeChange(before, after))
 	}
+	t.recordRemovedKeys()
 	summary.Revision, t.result.Summary = t.next.revision, summary
 	for index, key := range changedKeys {
 		kind, name := key.getKindAndName()

@@ -238,7 +238,8 @@ func (x *NamedRevocation) GetLastNodeId() uint64 {
 	return 0
 }
 
-// KeyEnrollments lists the keys that SetIdentity has enrolled after a restore. A backup may have them under other node IDs.
+// KeyEnrollments lists the keys that SetIdentity has enrolled after a restore, and the older ones that were removed after it.
+// A backup may have them under other node IDs.
 type KeyEnrollments struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyEnrollment       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
