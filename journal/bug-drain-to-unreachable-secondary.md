@@ -19,4 +19,6 @@ Test: `TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther`.
 ## Open
 
 If the first flow of an ingress to the site starts later in the drain, it loses about 0.85 s (`TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach`, marked as expected to fail).
-Asking first would send each new flow through the drained PoP, so a busy backbone would never finish a drain.
+
+**Failed attempt:** asking for the confirmation during the whole drain. That flow then lost nothing, but each new flow starts on the drained PoP, also once it is safe to stop.
+Three tests of drains without any fault lost packets, such as `TestIdleSitesHaveLeftWhenADrainEnds`.
