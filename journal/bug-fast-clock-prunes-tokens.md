@@ -31,3 +31,6 @@ The cost is that a quiet cluster lists expired tokens longer. A request that rea
 **Open.** A wrong median that is behind accepts expired tokens (`TestSlowClockAcceptsNoExpiredToken`). Take three commands with the times 0, 2 days and 0. If the second is wrong, the token is
 valid at the third. If the third is wrong, it has expired. The replica has the same inputs, so it cannot get both right, and a clock that was behind from the start leaves no evidence at all.
 A PoP's clock is no witness, because no PoP may invalidate tokens.
+
+**Failed attempt.** Expiry was judged by the latest time in the audit log. That refused the expired token, but `TestFastClockPrunesNoValidToken` failed: one wrong write ended valid tokens for good.
+A running replica could also measure a token's age on its monotonic clock. That was not built, and would not cover a clock that a reboot resets.

@@ -20,6 +20,8 @@ disk and the same old configuration. What remains is the limit of every isolated
 A second model checked this. Until a sync ends, the disk may be the same as if the update had never arrived, and that PoP must forward on its stored configuration. So the
 only alternative is never to apply an update before its sync ends, and a hung disk would then block revocations without limit.
 
+**Failed attempt.** The agent applied an update only after a successful write and sync. A PoP with a failing disk then got no updates, and `TestFailingDiskDelaysNoUpdate` failed.
+
 **Cost.** Two syncs per update, in the background.
 
 **Tests.** `TestUpdateIsSyncedWithoutDelay`, `TestSuspensionThatStopsTheMonotonicClockClosesGate`, and for the open part

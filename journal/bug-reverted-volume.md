@@ -35,3 +35,5 @@ the same in both runs. The second has lost one replica and must serve, so the fi
 | A write is acknowledged only once a PoP has it | It needs a reachable PoP for every write, and the same one after the restart. With a reachable one, that is already the behaviour. |
 | c1 and c2 remove c3 before they write without it | c2's revert erases the removal too, and c3 never learned of it |
 | A counter that a snapshot does not revert, as in a TPM | A virtual machine's is reverted with it |
+
+**Failed attempt.** With the first option, c2 and c3 elected no leader, and so served no stale read. Nor did two intact replicas serve after a restart: `TestIntactMajorityRestartsWithoutTheOthers` failed.
