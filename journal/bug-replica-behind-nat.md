@@ -1,16 +1,21 @@
-# A replica behind a NAT could not use one port on two providers
+# A replica behind a NAT cannot use one port on two providers
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** `controller init` with two public addresses that the host lacks failed with "0.0.0.0:7400 is used by another port".
+**Symptom.** `controller init` with two public addresses that the host lacks fails with "0.0.0.0:7400 is used by another port".
 
-**Cause.** The command cannot know which local address each NAT maps to, so both ports get the wildcard. A host can bind it only once.
+**Cause.** The command cannot know which local address each NAT maps to, so both ports get the wildcard. One shared socket would
+not choose the provider that a datagram leaves by.
 
-**Fix.** A replica's ports with the same wildcard address share a socket. That was first rejected because the socket would not choose the provider that a datagram leaves by. Two wildcard
-sockets with different UDP ports do not either: the host's routes choose. The control transport names each path in its header, so it needs no socket per provider.
+**Still open.** The manual states the limit, and the error now names the cause and the remedy: one UDP port per provider.
 
-**Limit.** A PoP still needs a UDP port per provider, or its private addresses as `listen`, because the socket tells it the provider of a datagram. The error says so.
+**Rejected.** Binding the advertised addresses would make `init` succeed with a replica that receives nothing. A flag for the listen addresses would be a new feature.
+A second model checked this. The arguments and the host are the same whichever local address each NAT maps to, so no choice of listen addresses is right for every mapping.
 
-**Cost.** Version 0.2.0 refuses such a file.
+**Failed attempt.** Ports with the same wildcard address shared a socket, and `init` succeeded. An independent model tester put three such replicas behind one-to-one NATs, and the outage of either
+provider then ended their majority. The change was undone.
 
-**Tests.** `TestReplicaBehindNATUsesAnyUDPPorts` and `TestProvidersShareAWildcardSocket`.
+**Also open.** With one UDP port per provider, the outage of the default route's provider did the same, because a wildcard socket dials from that route's address. With the private addresses in `listen`,
+writes survived both outages. No Go test shows this case.
+
+**Test.** `TestReplicaBehindNATNeedsOneUDPPortPerProvider`.

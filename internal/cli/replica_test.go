@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/profile"
 )
 
@@ -30,7 +31,7 @@ func TestRemovedReplicaDoesNotListTheCluster(t *testing.T) {
 	assert.Regexp(t, `"replica": +"c1"`, s.runCommand("replica", "list", "-o", "json"))
 }
 
-func TestReplicaBehindNATUsesAnyUDPPorts(t *testing.T) {
+func TestReplicaBehindNATNeedsOneUDPPortPerProvider(t *testing.T) {
 	initialize := func(secondAddress string) (code int, output string) {
 		directory := t.TempDir()
 		var builder strings.Builder
@@ -41,7 +42,8 @@ func TestReplicaBehindNATUsesAnyUDPPorts(t *testing.T) {
 		return code, builder.String()
 	}
 	code, output := initialize("198.51.100.1:7400")
-	assert.Zero(t, code, output)
+	knownbug.ExpectFailure(t, "journal/bug-replica-behind-nat.md", knownbug.Deterministic, func(t require.TestingT) { require.Zero(t, code, output) })
+	assert.Contains(t, output, "behind a NAT, give each provider its own UDP port")
 	code, output = initialize("198.51.100.1:7401")
 	assert.Zero(t, code, output)
 }

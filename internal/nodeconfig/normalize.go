@@ -50,20 +50,15 @@ func HasListenConflict(a, b netip.AddrPort) bool {
 	return a == b || a.Port() == b.Port() && a.Addr().Is4() == b.Addr().Is4() && (a.Addr().IsUnspecified() || b.Addr().IsUnspecified())
 }
 
-// validatePorts checks the providers and listen addresses of ports. A PoP may not share a wildcard address, because
-// the socket tells it the provider of a datagram.
-func validatePorts(ports []Port, mayShareWildcard bool) error {
+// validatePorts checks the providers and listen addresses of ports.
+func validatePorts(ports []Port) error {
 	err := checkKey(len(ports) >= 1 && len(ports) <= wire.MaxProviders, "ports",
 		"expected 1 to %d ports, found %d", wire.MaxProviders, len(ports))
 	for index := 0; err == nil && index < len(ports); index++ {
 		port, keyPath := ports[index], fmt.Sprintf("ports.%d.", index)
-		hasConflict := func(other Port) bool {
-			isShared := mayShareWildcard && other.Listen == port.Listen && port.Listen.Addr().IsUnspecified()
-			return !isShared && HasListenConflict(other.Listen, port.Listen)
-		}
 		err = cmp.Or(
 			checkKey(port.Listen.Port() != 0, keyPath+"listen", "an IP address and a non-zero port are required"),
-			checkKey(!slices.ContainsFunc(ports[:index], hasConflict),
+			checkKey(!slices.ContainsFunc(ports[:index], func(other Port) bool { return HasListenConflict(other.Listen, port.Listen) }),
 				keyPath+"listen", "%s is used by another port; behind a NAT, give each provider its own UDP port", port.Listen),
 			checkKey(port.Provider == "" || !slices.ContainsFunc(ports[:index], func(other Port) bool { return other.Provider == port.Provider }),
 				keyPath+"provider", "%q is used by another port", port.Provider),
@@ -75,7 +70,7 @@ func validatePorts(ports []Port, mayShareWildcard bool) error {
 // Normalize implements Config.
 func (c *Controller) Normalize(baseDirectory string) error {
 	c.APIAdvertise = cmp.Or(c.APIAdvertise, c.APIListen.String())
-	err := validatePorts(c.Ports, true)
+	err := validatePorts(c.Ports)
 	for index := range c.Ports {
 		port := &c.Ports[index]
 		port.Advertise = cmp.Or(port.Advertise, port.Listen)
@@ -119,7 +114,7 @@ func (p *PoP) Normalize(baseDirectory string) error {
 		ports = append(ports, Port{Provider: port.Provider, Listen: port.Listen})
 		err = cmp.Or(err, checkKey(port.Provider != "", fmt.Sprintf("ports.%d.provider", index), "a value is required"))
 	}
-	return cmp.Or(err, validatePorts(ports, false), p.validate(),
+	return cmp.Or(err, validatePorts(ports), p.validate(),
 		checkKey(p.Workers >= 0 && p.Workers <= wire.MaxWorkers, "workers", "expected 0 to %d, found %d", wire.MaxWorkers, p.Workers))
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +51,7 @@ var quicConfig = &quic.Config{
 // Options configures an Endpoint.
 type Options struct {
 	Credentials *pki.Credentials
-	// Ports are the local addresses to bind. Equal ones with a fixed UDP port share a socket.
+	// Ports are the local addresses to bind.
 	Ports  []Address
 	Listen udpio.ListenFunc
 }
@@ -65,8 +64,6 @@ type Endpoint struct {
 	listeners  map[Protocol]*listener
 	ctx        context.Context
 	cancel     context.CancelFunc
-	// socketIndexes is parallel to options.Ports.
-	socketIndexes []int
 
 	// mutex orders additions to goroutines before the cancellation of ctx.
 	mutex      sync.Mutex
@@ -76,19 +73,14 @@ type Endpoint struct {
 // Open binds the ports. The endpoint of a controller also accepts connections.
 func Open(options Options) (*Endpoint, error) {
 	socketOptions := udpio.Options{WorkerCount: 1, DisableOffload: true}
-	var socketIndexes []int
 	for _, port := range options.Ports {
-		index := slices.Index(socketOptions.Addresses, port.AddrPort)
-		if index < 0 || port.AddrPort.Port() == 0 {
-			index, socketOptions.Addresses = len(socketOptions.Addresses), append(socketOptions.Addresses, port.AddrPort)
-		}
-		socketIndexes = append(socketIndexes, index)
+		socketOptions.Addresses = append(socketOptions.Addresses, port.AddrPort)
 	}
 	sockets, err := options.Listen(socketOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open control sockets: %w", err)
 	}
-	e := &Endpoint{options: options, socketIndexes: socketIndexes, packetConn: newPacketConn(sockets[0]), listeners: map[Protocol]*listener{}}
+	e := &Endpoint{options: options, packetConn: newPacketConn(sockets[0]), listeners: map[Protocol]*listener{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	// A restarted node resets its old connections at their next packet. QUIC ignores packets of up
 	// to 42 bytes for this; with the longest connection ID, any packet with stream data exceeds that.
@@ -112,13 +104,7 @@ func (e *Endpoint) Dial(ctx context.Context, protocol Protocol, nodeID uint64, a
 		}
 		remotes = append(remotes, address)
 	}
-	var paths []path
-	for _, added := range listPaths(e.options.Ports, remotes) {
-		if added.portIndex = e.socketIndexes[added.portIndex]; !slices.Contains(paths, added) {
-			paths = append(paths, added)
-		}
-	}
-	connection, err := e.connect(ctx, protocol, paths)
+	connection, err := e.connect(ctx, protocol, listPaths(e.options.Ports, remotes))
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", addresses, err)
 	}
