@@ -35,6 +35,7 @@ func (l *Link) HandleAcks(now time.Duration, arrival wire.ProviderID, providers 
 		if acked == nil {
 			continue
 		}
+		l.recordAckArrival(now, arrival)
 		l.account.SetGrant(int(ack.RateGrant))
 		pollAt = min(pollAt, l.handleAck(now, arrival, acked, ack))
 		if state := &acked.liveness; state.isPeerPortDown != ack.IsPortDown || state.isPeerPortHeldDown != ack.IsPortHeldDown {

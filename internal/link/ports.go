@@ -33,6 +33,8 @@ type port struct {
 	releaseAt   atomicTime
 	// oneWayCallAt is when a call last took a backbone link that has long returned no acknowledgement.
 	oneWayCallAt atomicTime
+	// ackArrivedAt is when an acknowledgement of any provider last arrived on this port.
+	ackArrivedAt atomicTime
 
 	backbone, access portCorrelators
 

@@ -40,6 +40,7 @@ type self struct {
 	undesignatedAt atomic.Int64
 	// leasedFraction holds the bits of the last member.Lease.GetFraction.
 	leasedFraction atomic.Uint64
+	inboundPorts   inboundPorts
 
 	// designatedReachable is the set of PoPs that the designated member last reached, if that is another one.
 	designatedReachable atomic.Pointer[wire.PoPSet]
@@ -79,7 +80,8 @@ func (n *Node) updateMemberStatus() {
 	conditions := member.Conditions{
 		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().lacksMajority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
 	}
-	for provider := range config.ports.Providers.All() {
+	n.updateInboundPorts(now, config)
+	for provider := range (config.ports.Providers &^ n.self.inboundPorts.getFailed()).All() {
 		if n.mesh.Monitor.IsPortWorking(now, provider) {
 			conditions.WorkingPortCount++
 		}

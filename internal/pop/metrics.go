@@ -69,7 +69,7 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			pathCounts[path.Provider][path.State]++
 		}
 	}
-	portBytes, failedPorts := n.updatePortBytes(), n.findFailedPorts(config)
+	portBytes, failedPorts := n.updatePortBytes(), n.findFailedPorts(config)|n.self.inboundPorts.getFailed()
 	for provider := range config.ports.Providers.All() {
 		port, name, isDown := portBytes[provider], config.providerNames[provider], 0.0
 		if n.mesh.Monitor.IsPortDown(provider) || failedPorts.Contains(provider) {
