@@ -12,7 +12,7 @@ so the queue dropped at its tail. Flows also shared 256 counters, so that a spar
 On real processes, the scenario then lost 5% in one run, and its longest outage was 2.3 s. It has a call and no declared rate.
 In the virtual network, at a declared rate, the loss of 420 packets fell from 162 in the upload and 174 in the download to 0.
 
-A flow with at most one packet queued also gets the whole margin if its DSCP holds under half of the queue. That lowered the loss of sparse flows with large packets from 314 to 0.
+A flow with at most one packet queued gets three quarters of the margin if its DSCP holds under half of the queue. With all of it, heavy flows of three DSCPs displaced small packets. The rule lowered the loss of sparse flows with large packets from 314 to 0.
 
 **Cost.** Each queued packet takes four map operations and 4 more bytes. The CPU time was not measured.
 

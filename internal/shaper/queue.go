@@ -110,8 +110,10 @@ func (q *Queue) PushEntry(now time.Duration, valueSize int, flowLabel uint32, ds
 // getSizeLimit returns the size at which the queue refuses an entry of a flow that has flowSize bytes queued, and its DSCP dscpSize.
 func (q *Queue) getSizeLimit(flowSize, dscpSize, entrySize int) int {
 	switch sizeLimit := cmp.Or(q.maxSize, minQueueSize); {
-	case (flowSize+entrySize)*len(q.flowSizes) <= sizeLimit, flowSize <= entrySize && dscpSize < sizeLimit/2:
+	case (flowSize+entrySize)*len(q.flowSizes) <= sizeLimit:
 		return sizeLimit + sizeLimit/2
+	case flowSize <= entrySize && dscpSize < sizeLimit/2: // Those of three DSCPs would fill the whole margin.
+		return sizeLimit + sizeLimit*3/8
 	case flowSize == 0: // With more flows than entries, these would fill the whole margin.
 		return sizeLimit + sizeLimit/4
 	default:
