@@ -1,23 +1,22 @@
 # Pulses of voice harm another tenant's call
 
-**Found by** an independent model tester of traffic engineering.
+**Found by** an independent model tester of traffic engineering. Open.
 
 **Reproduction.** Three PoPs have one provider and ports of 20 Mbit/s. One tenant sends voice from two PoPs to the third: from each, 25 Mbit/s in 10 flows, for 100 ms of every 300 ms.
 Another tenant's steady call to that PoP loses 4 to 8% and gains up to 18 ms, in 3 of 3 runs. Version 0.2.0 lost 4%. Beside the same peak rate without pauses, the call loses under 1%.
 
-**Cause.** Demand is a mean over 250 ms. The means fitted the port, so each ingress had a limit for the whole port, and no latency class was paced.
-Together the pulses overflowed the receiver's port, which drops from any tenant.
+**Cause.** Demand is a mean over 250 ms, and latency classes are not paced. Each ingress admits a pulse up to its own backlog limit (`Routes.getMaxBacklog` in `internal/qos`), and
+together they overflow the receiver's port, which drops from any tenant. The route's limit also alternated between 8 and 16 Mbit/s.
 
-**Fix.** The ingress counts an expedited class in windows of 50 ms, and reports the peak rate of recurring pulses. The solver divides each link's spare capacity among
-the routes with pulses. The ingress paces them to that limit and drops their excess. A tenant within its [guaranteed rate](bug-short-flood-and-paused-call.md) is not delayed.
+**Failed attempt.** The ingress counted an expedited class in windows of 50 ms, and reported the peak rate of recurring pulses. The solver divided each link's spare capacity among
+the routes with pulses, and the ingress paced them and dropped their excess. The call then lost nothing. It was removed, because an independent model tester found that it harmed ordinary traffic:
 
-**Failed attempt.** Equal parts of the spare capacity, without peak rates, dropped packets of unequal pulses that fitted together. Counting all bulk as load dropped pulses
-beside it, so bulk that the sender drops at once does not count, and pulses have the reserve of recurring bursts.
+| Traffic on ports of 20 Mbit/s | Loss with the limit | Without |
+| --- | --- | --- |
+| A voice burst of 87 kB a second, beside another PoP's bulk | 72% | 0 |
+| Bursts of two PoPs that never overlap | 23 to 34% | 0 |
+| Bulk beside a voice burst of 62 kB every 2 s | 36 to 58% | 0 |
 
-**Rejected.** Planning for the peak rate would move other calls, and starve bulk between the pulses.
+**Possible fix.** Limit only pulses that exceed a provider's queue, and only after a port on their routes has overflowed. That passed these three cases and the reproduction in one run each, but has had no independent test.
 
-**Cost.** One atomic addition per expedited packet. Pulses that would fit only because they never coincide are limited as if they did, and one too large for a reserve yields to other PoPs' bulk. The report has a new field, which 0.2.0 ignores.
-
-**Open.** The first three pulses, and those more than about 2.5 s apart, count as new floods, and can each harm a call for their duration. So can small pulses from many PoPs at once.
-
-**Tests.** `TestPulsedFloodSparesTheCallOfAnotherTenant`, `TestPulsesThatFitLoseNothing`, `TestBulkYieldsToPulsesThatFit`, and for the open case `TestRarePulsesSpareTheCallOfAnotherTenant`.
+**Test.** `TestPulsedFloodSparesTheCallOfAnotherTenant` runs half of these rates, and the call loses about a quarter of its packets.

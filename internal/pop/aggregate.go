@@ -24,8 +24,6 @@ type aggregate struct {
 	egress *neighbor
 	class  wire.ClassID
 	choice atomic.Pointer[egressChoice]
-	// pulses is used only by an expedited class.
-	pulses qos.PulseDetector
 	// next links all aggregates of the egress.
 	next *aggregate
 }
@@ -76,7 +74,6 @@ func (n *Node) updateAggregates(ctx context.Context) {
 		for egress := range config.allNeighbors {
 			for traffic := range egress.allAggregates {
 				hasSurged = traffic.Update(n.mesh.Now()) || hasSurged
-				hasSurged = traffic.updatePulses(n.mesh.Now()) || hasSurged
 			}
 		}
 		if n.hasSiblings() {
@@ -88,15 +85,7 @@ func (n *Node) updateAggregates(ctx context.Context) {
 	}
 }
 
-func (a *aggregate) updatePulses(now time.Duration) (haveStarted bool) {
-	previousBps := a.pulses.GetPeakRate()
-	if choice := a.choice.Load(); choice != nil {
-		a.pulses.Update(now, float64(choice.routes.Routes[0].Planned.LimitBps))
-	}
-	return previousBps == 0 && a.pulses.GetPeakRate() > 0
-}
-
-// delayedPacket is a packet that waits for its route's limit.
+// delayedPacket is a bulk packet that waits for its route's limit.
 type delayedPacket struct {
 	classifiedPacket
 	egress egressChoice
@@ -106,17 +95,11 @@ type delayedPacket struct {
 // admitPacket sends packet on its flow's route, within that route's limit. Excess bulk is dropped.
 // The excess of a latency class is demoted: it travels as bulk, so only where there is room. So
 // is all of a flooding flow, which a failover would otherwise move onto the paths of other calls.
-// Pulses are paced and their excess is dropped, because each ends before a remote port can refuse its bulk.
 func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop.Reason {
-	described, hasPulses := egress.describePacket(packet), false
-	if packet.class.Service == wire.ServiceExpedited {
-		egress.aggregate.pulses.CountPacket(w.Now(), described.WireBytes)
-		hasPulses = egress.aggregate.pulses.GetPeakRate() > 0
-	}
-	decision := egress.limits.AdmitPacket(w.Now(), w.index, &packet.entry.pinnedFlow, described)
+	decision := egress.limits.AdmitPacket(w.Now(), w.index, &packet.entry.pinnedFlow, egress.describePacket(packet))
 	chosen, isBulk := &egress.routes.Routes[decision.RouteIndex], packet.class.Service == wire.ServiceBulk
 	isCapped := egress.limits.IsCapped()
-	if decision.IsExcess && (isBulk || hasPulses || decision.IsFlooding && isCapped) {
+	if decision.IsExcess && (isBulk || decision.IsFlooding && isCapped) {
 		return drop.RateLimit
 	}
 	if decision.IsExcess || decision.IsFlooding {
@@ -124,9 +107,6 @@ func (w *worker) admitPacket(egress egressChoice, packet *classifiedPacket) drop
 		w.demotedCounter.add(len(packet.Data))
 	}
 	isPaced := isBulk || decision.IsFlooding && isCapped
-	if hasPulses && decision.PulseDelay > 0 && !isPaced {
-		isPaced, decision.Delay = true, decision.PulseDelay
-	}
 	if isPaced && (decision.Delay > minShapingDelay || !w.delayed.IsEmpty()) { // It must not overtake its flow.
 		item := w.delayed.Push(w.Now(), w.Now()+decision.Delay-minShapingDelay)
 		if item == nil {

@@ -132,16 +132,13 @@ func (n *Node) sumCounters(counted stage) (packets, bytes uint64) {
 
 func (n *neighbor) reportDemands(config *snapshot, report *controlv1.Report) {
 	for traffic := range n.allAggregates {
-		demand, pulseBps := traffic.GetDemand(), traffic.pulses.GetPeakRate()
-		if pulseBps > 0 { // Its limit must last through a pause.
-			demand.RateBps, demand.FlowCount = max(demand.RateBps, 1e3), max(demand.FlowCount, 1)
-		}
+		demand := traffic.GetDemand()
 		if demand.FlowCount == 0 {
 			continue
 		}
 		row := &controlv1.Demand{
 			Egress: uint32(n.id), Class: uint32(traffic.class), OfferedBps: uint64(math.Ceil(demand.RateBps)), FlowCount: uint32(demand.FlowCount),
-			PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)), LargeFlowsBps: traffic.ListLargeFlows(), PulseBps: pulseBps,
+			PacketsPerSecond: uint32(math.Round(demand.PacketsPerSecond)), LargeFlowsBps: traffic.ListLargeFlows(),
 		}
 		// The excess of a standard class spills to another PoP, and is not lost.
 		if class := config.policy.Class(traffic.class); class != nil && class.Service == wire.ServiceExpedited {

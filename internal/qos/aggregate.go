@@ -30,6 +30,9 @@ const (
 	maxLatencyBurstBacklog, maxBulkBurstBacklog = 45 * time.Millisecond, 60 * time.Millisecond
 	// A tenant's guaranteed rate passes a route that the shares of other tenants have filled.
 	maxGuaranteedBacklog = maxBacklog + fairBacklog
+	// latencyTolerance lets a latency class exceed its limits until the next epoch. Routes are
+	// planned far enough below capacity to carry that.
+	latencyTolerance = 1.15
 	// prepaidDuration is how much of a route's rate a worker takes at once, so that workers seldom
 	// write to the bucket of a fast route.
 	prepaidDuration = 20 * time.Microsecond
@@ -146,7 +149,7 @@ func (r *Routes) getEnforcedRate(state *routeState) float64 {
 	if r.isBulk {
 		return state.limitBps * (1 - r.aggregate.withheldFraction)
 	}
-	return state.limitBps * route.LatencyTolerance
+	return state.limitBps * latencyTolerance
 }
 
 func (r *Routes) getMaxBacklog(f *flow) time.Duration {
@@ -199,8 +202,6 @@ type Decision struct {
 	RouteIndex int
 	// Delay is how long a bulk or flooding packet must wait to keep its route within the limit.
 	Delay time.Duration
-	// PulseDelay replaces Delay for the other packets of an aggregate with pulses. It is 0 within the tenant's guaranteed rate.
-	PulseDelay time.Duration
 	// IsExcess is set when the route is full and the packet is beyond its flow's fair share.
 	IsExcess bool
 	// IsFlooding is set on every packet of a latency flow that offers far more than its share.
@@ -224,7 +225,7 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 
 	isFlooding := !r.isBulk && f.isFlooding.Load()
 	if isFlooding { // It travels as bulk, which has no tolerance.
-		packet.WireBytes = int(float64(packet.WireBytes) * route.LatencyTolerance)
+		packet.WireBytes = int(float64(packet.WireBytes) * latencyTolerance)
 	}
 	state := r.states[index]
 	divisor := float64(math.Float32frombits(state.backlogDivisor.Load()))
@@ -235,9 +236,6 @@ func (r *Routes) AdmitPacket(now time.Duration, workerIndex int, reference *Flow
 		if isWithinShare := r.takeShare(now, backlog, f, packet.WireBytes); backlog > fairBacklog && !isWithinShare && !isGuaranteed {
 			decision.IsExcess = true
 			return decision
-		}
-		if !isGuaranteed {
-			decision.PulseDelay = backlog - fairBacklog/2
 		}
 	}
 	creditBytes := &state.workers[workerIndex].creditBytes
@@ -301,7 +299,7 @@ func (a *Aggregate) pinFlow(now time.Duration, key flowKey, firstBytes int) *flo
 	if a.routes.findIndex(f.route.Load()) < 0 {
 		state := a.routes.selectRoute(f.rateBps, nil)
 		// A site that changes its member brings all its flows at once, also those that were spilled.
-		if f.moveTo(state); a.routes.isCapped && !f.isShared && state.getLoadRatio(0) > route.LatencyTolerance {
+		if f.moveTo(state); a.routes.isCapped && !f.isShared && state.getLoadRatio(0) > latencyTolerance {
 			a.addSurplusFlow(now, f)
 		}
 	}

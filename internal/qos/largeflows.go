@@ -9,7 +9,7 @@ import (
 // too coarse an assumption, and makes room for them on the routes that are planned for them.
 
 const (
-	// A large flow has minLargeFlowRatio of the largest limit. route.LatencyTolerance absorbs smaller ones. An
+	// A large flow has minLargeFlowRatio of the largest limit. latencyTolerance absorbs smaller ones. An
 	// aggregate has none unless one has largeFlowFactor times the mean rate.
 	largeFlowFactor, minLargeFlowRatio = 1.25, 0.05
 	// maxLargeFlowCount bounds the size of a report.

@@ -123,7 +123,7 @@ func TestOverloadedBulkFillsEveryRouteAndSettles(t *testing.T) {
 }
 
 func TestFullRouteIsSharedByTenantAndThenByFlow(t *testing.T) {
-	const capacityMbps = 22.0 // Flooding flows get no route.LatencyTolerance.
+	const capacityMbps = 22.0 // Flooding flows get no latencyTolerance.
 	for _, isBulk := range []bool{true, false} {
 		f := newFixture()
 		f.setLimits(isBulk, capacityMbps)

@@ -49,7 +49,7 @@ func (s *routeState) getGuaranteedRate() float64 {
 // takeGuaranteedRate counts a packet, and reports whether all that the tenant offers is within its guaranteed rate.
 func (s *tenantShare) takeGuaranteedRate(now time.Duration, wireBytes int) bool {
 	backlog := s.offered.GetBacklog(now)
-	s.offered.AddBytes(now, wireBytes, 2*maxBacklog) // It outlasts any PulseDelay, so no packet overtakes its flow.
+	s.offered.AddBytes(now, wireBytes, 2*maxBacklog)
 	return backlog <= fairBacklog
 }
 

@@ -12,10 +12,6 @@ import (
 // absorb load tests and errors in measured demand.
 const TargetUtilization = 0.808
 
-// LatencyTolerance is the factor by which a latency class may exceed its limits until the next epoch. Routes are
-// planned far enough below capacity to carry that.
-const LatencyTolerance = 1.15
-
 // MeasuredCapacitySlack is the fraction of a measured capacity by which bulk stays under
 // TargetUtilization. The link then runs between 65% and 85% if the measurement is within 10%.
 const MeasuredCapacitySlack = 0.09

@@ -21,9 +21,7 @@ func (s *solution) reserveBursts() {
 		}
 	}
 	for link, rateBps := range reservesBps {
-		rateBps = max(min(rateBps, getMaxReserve(link)), 0)
-		s.resources[link].loadBps += rateBps
-		s.burstReservesBps[link] += rateBps
+		s.resources[link].loadBps += max(min(rateBps, getMaxReserve(link)), 0)
 	}
 }
 

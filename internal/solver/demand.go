@@ -40,7 +40,6 @@ type placement struct {
 	excessBps float64
 	// transferBps is the part of demandBps that yields to bulk if it floods its routes.
 	transferBps float64
-	pulseBps    float64
 }
 
 // allocation is the part of a demand on one route.
@@ -69,7 +68,6 @@ func (s *searcher) newPlacement(class Class, p *pair, demand Demand, previous *r
 		flowCount = max(flowCount, minUnitCount)
 	}
 	result := placement{pair: p, demandBps: demand.RateBps, flowBps: demand.RateBps / float64(flowCount), flowCount: flowCount, largeFlowsBps: demand.LargeFlowsBps}
-	result.pulseBps = demand.PulseBps
 	if demand.HasTransfer {
 		result.transferBps = max(demand.RateBps-demand.OtherBps, 0)
 	}

@@ -96,11 +96,6 @@ func (s *solution) appendRoutes(routes []route.Route, class Class, p *placement,
 		case len(p.allocations) > 1:
 			// Exactly the planned number of flows fits, even if their measured rates vary.
 			built.LimitBps = built.PlannedBps + uint64(p.flowBps/2)
-			if p.pulseBps > 0 {
-				built.LimitBps = max(built.LimitBps, s.computePulseLimit(p, a))
-			}
-		case p.pulseBps > 0:
-			built.LimitBps = max(built.PlannedBps, s.computePulseLimit(p, a))
 		default:
 			built.LimitBps = max(built.PlannedBps, s.computeLatencyLimit(&a.list))
 		}

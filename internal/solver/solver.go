@@ -36,8 +36,6 @@ type Demand struct {
 	// HasTransfer means that all of a latency demand but OtherBps is one tenant's large packets.
 	HasTransfer bool
 	OtherBps    float64
-	// PulseBps is the peak rate of a latency demand with recurring pulses, and otherwise 0.
-	PulseBps float64
 }
 
 // Burst is the rate by which the traffic of a latency class is expected to exceed its Demand without notice.
@@ -78,9 +76,6 @@ type solution struct {
 	withoutBulk *network
 	// bulkRouteCounts is indexed like resources.
 	bulkRouteCounts []int32
-	// pulseLoads and burstReservesBps are keyed by the index of a resource.
-	pulseLoads       map[int]pulseLoad
-	burstReservesBps map[int]float64
 	// hasOverflow is set if a latency class has not fitted under targetUtilization.
 	hasOverflow bool
 }
@@ -130,7 +125,6 @@ func newSolution(input Input) *solution {
 	s.previousEntries = make([]*route.Entry, len(s.pairs)*len(s.classes))
 	s.placements = make([]*placement, len(s.previousEntries))
 	s.bulkRouteCounts = make([]int32, s.hostOffset+s.popCount)
-	s.pulseLoads, s.burstReservesBps = map[int]pulseLoad{}, map[int]float64{}
 	for _, pop := range s.PoPs {
 		if !pop.Drained {
 			s.transitPoPs = append(s.transitPoPs, pop.ID)
@@ -284,11 +278,6 @@ func (s *solution) placeClass(class Class) (isOverloaded bool) {
 	}
 	if class.HasTwoCopies {
 		search.placeSecondCopies(placements)
-	}
-	for _, p := range placements {
-		if p.pulseBps > 0 {
-			s.addPulseLoads(p)
-		}
 	}
 	if class.IsBulk {
 		for _, p := range placements {

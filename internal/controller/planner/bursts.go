@@ -77,7 +77,7 @@ func (h *burstHistory) addSample(now time.Time, rateBps float64) {
 	}
 }
 
-// listBursts returns what the held peaks and the pulses have beyond the demands, in a fixed order.
+// listBursts returns what the held peaks have beyond the demands, in a fixed order.
 func (t burstTracker) listBursts(now time.Time, demands demandEstimator) (bursts []solver.Burst) {
 	for key, history := range t {
 		var rateBps float64
@@ -87,7 +87,7 @@ func (t burstTracker) listBursts(now time.Time, demands demandEstimator) (bursts
 			}
 		}
 		if estimate := demands[key]; estimate != nil {
-			rateBps = max(rateBps, estimate.PulseBps) - estimate.RateBps
+			rateBps -= estimate.RateBps
 		}
 		if rateBps > 0 {
 			bursts = append(bursts, solver.Burst{Egress: key.egress, Class: key.class, RateBps: rateBps})

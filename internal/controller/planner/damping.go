@@ -53,17 +53,8 @@ func (l *leader) affectsTraffic(before, after *route.Table) bool {
 			exceedsLimits(entry, previous, tolerance) || exceedsLimits(previous, entry, tolerance) {
 			return true
 		}
-		if !l.isBulk(entry.Class) && hasLimitStep(previous, entry) {
-			return true
-		}
 	}
 	return false
-}
-
-// hasLimitStep reports whether the limit of an only route has changed by more than noise, as it does for pulses.
-func hasLimitStep(before, after *route.Entry) bool {
-	beforeBps, afterBps := float64(before.Routes[0].LimitBps), float64(after.Routes[0].LimitBps)
-	return len(after.Routes) == 1 && isStep(min(beforeBps, afterBps), max(beforeBps, afterBps))
 }
 
 // exceedsLimits reports whether entry plans more on some route than other allows there.

@@ -72,8 +72,7 @@ func (e demandEstimator) update(report ReceivedReport, classes []solver.Class, t
 		}
 		estimate.updateLargeFlows(demand.LargeFlowsBps)
 		estimate.updateOtherRate(offeredBps, float64(demand.TransferBps))
-		isUrgent = isUrgent || estimate.RateBps > previousBps*(1+stepFraction)+urgentBps || demand.PulseBps > 0 && estimate.PulseBps == 0
-		estimate.PulseBps = min(float64(demand.PulseBps), maxDemandBps)
+		isUrgent = isUrgent || estimate.RateBps > previousBps*(1+stepFraction)+urgentBps
 	}
 	maps.DeleteFunc(e, func(_ demandKey, estimate *demandEstimate) bool {
 		return report.ReceivedAt.Sub(estimate.seenAt) > idleTimeout

@@ -1121,9 +1121,7 @@ type Demand struct {
 	// The flows of a latency class that take over 5% of a route, if one is well above the mean.
 	LargeFlowsBps []float32 `protobuf:"fixed32,6,rep,packed,name=large_flows_bps,json=largeFlowsBps,proto3" json:"large_flows_bps,omitempty"`
 	// In a capped expedited class whose largest tenant sends large packets: by how much it exceeds the next tenant, for all members.
-	TransferBps uint64 `protobuf:"varint,7,opt,name=transfer_bps,json=transferBps,proto3" json:"transfer_bps,omitempty"`
-	// The peak rate of an expedited class that has recurring pulses, and otherwise 0.
-	PulseBps      uint64 `protobuf:"varint,8,opt,name=pulse_bps,json=pulseBps,proto3" json:"pulse_bps,omitempty"`
+	TransferBps   uint64 `protobuf:"varint,7,opt,name=transfer_bps,json=transferBps,proto3" json:"transfer_bps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,13 +1201,6 @@ func (x *Demand) GetLargeFlowsBps() []float32 {
 func (x *Demand) GetTransferBps() uint64 {
 	if x != nil {
 		return x.TransferBps
-	}
-	return 0
-}
-
-func (x *Demand) GetPulseBps() uint64 {
-	if x != nil {
-		return x.PulseBps
 	}
 	return 0
 }
@@ -1316,7 +1307,7 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\freceived_bps\x18\x04 \x01(\x04R\vreceivedBps\x12C\n" +
 	"\x1emeasured_outbound_capacity_bps\x18\x05 \x01(\x04R\x1bmeasuredOutboundCapacityBps\x12A\n" +
 	"\x1dmeasured_inbound_capacity_bps\x18\x06 \x01(\x04R\x1ameasuredInboundCapacityBps\x121\n" +
-	"\x15is_used_while_drained\x18\a \x01(\bR\x12isUsedWhileDrained\"\x8c\x02\n" +
+	"\x15is_used_while_drained\x18\a \x01(\bR\x12isUsedWhileDrained\"\xef\x01\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06egress\x18\x01 \x01(\rR\x06egress\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x1f\n" +
@@ -1326,8 +1317,7 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"flow_count\x18\x04 \x01(\rR\tflowCount\x12,\n" +
 	"\x12packets_per_second\x18\x05 \x01(\rR\x10packetsPerSecond\x12&\n" +
 	"\x0flarge_flows_bps\x18\x06 \x03(\x02R\rlargeFlowsBps\x12!\n" +
-	"\ftransfer_bps\x18\a \x01(\x04R\vtransferBps\x12\x1b\n" +
-	"\tpulse_bps\x18\b \x01(\x04R\bpulseBps*d\n" +
+	"\ftransfer_bps\x18\a \x01(\x04R\vtransferBps*d\n" +
 	"\tPathState\x12\x13\n" +
 	"\x0fPATH_STATE_DOWN\x10\x00\x12\x17\n" +
 	"\x13PATH_STATE_DEGRADED\x10\x01\x12\x11\n" +
