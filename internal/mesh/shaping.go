@@ -143,7 +143,7 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 	defer queue.mutex.Unlock()
 	var flow ippacket.Flow
 	ippacket.Parse(record.Data, &flow)
-	value := queue.PushEntry(w.now, record.Size(), flow.Label(0), flow.DSCP)
+	value := queue.PushEntry(w.now, record.Size(), getQueueLabel(&flow), flow.DSCP)
 	if value == nil {
 		w.node.Drops.Add(drop.RateLimit, 1)
 		return false
@@ -154,6 +154,14 @@ func (w *Worker) shapePacket(hop Hop, record *wire.AccessPacket) bool {
 		w.node.workers[slices.Index(w.node.timerQueues, queue.timerQueue)].addBacklog(queue)
 	}
 	return false
+}
+
+// getQueueLabel puts all fragments of a datagram in one flow. A full queue would otherwise keep only first fragments.
+func getQueueLabel(flow *ippacket.Flow) uint32 {
+	if flow.Fragment != ippacket.Unfragmented {
+		return flow.AddressLabel(0)
+	}
+	return flow.Label(0)
 }
 
 // samplePacket notes the kinds of traffic on a line, from one packet per flowTimeUnit.
