@@ -32,6 +32,8 @@ type Group struct {
 	undrained wire.MemberSet
 	// reported holds the members that another node has reported as unusable, until their next status.
 	reported wire.MemberSet
+	// reportedEligible holds the members that another node has reported as eligible, until their next status.
+	reportedEligible wire.MemberSet
 	// unconfirmed holds the members without a status since the link to lastFailed failed. The whole PoP may have.
 	unconfirmed wire.MemberSet
 	lossy       wire.MemberSet
@@ -142,6 +144,7 @@ func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toC
 			toCheck = 0
 		}
 		g.reported = (g.reported | toCheck) &^ (1 << index)
+		g.reportedEligible &^= 1 << index
 		g.unconfirmed &^= 1 << index
 		g.undrained &^= 1 << index
 		g.statuses[index] = status
@@ -151,7 +154,9 @@ func (g *Group) SetStatus(index wire.MemberIndex, status wire.MemberStatus) (toC
 
 // RecordNotice takes the eligible members from a node that is nearer to the PoP.
 func (g *Group) RecordNotice(eligible wire.MemberSet) {
-	g.update(func() { g.reported, g.undrained = g.joined&^eligible, g.undrained&^eligible })
+	g.update(func() {
+		g.reported, g.reportedEligible, g.undrained = g.joined&^eligible, eligible, g.undrained&^eligible
+	})
 }
 
 // AvoidMembers prefers the other eligible members until ExpireAvoidance is called with end.
@@ -228,6 +233,8 @@ func (g *Group) buildView() (view View) {
 			avoided.Add(index)
 		}
 	}
+	indirect := g.reportedEligible &^ view.Working // Their statuses are missing or outdated.
+	ready, weighted = ready|indirect, weighted|indirect
 	view.Joined, view.Drained, view.drainOrders = g.joined, g.drained, g.drainOrders
 
 	usable := applyPreferences(g.joined, view.Working, ^g.reported, ready, weighted, ^g.undrained)

@@ -139,3 +139,16 @@ func TestUndrainedMembersDivideCapacityInATie(t *testing.T) {
 		}
 	}
 }
+
+func TestNoticeOverridesTheStatusesOfMembersWithoutADirectLink(t *testing.T) {
+	group := newActiveGroup(0b01)
+	group.SetStatus(0, wire.MemberStatus{Weight: baseWeight, IsReady: true})
+	group.SetState(0, health.Down)
+	group.Configure(0b11, 0)
+	group.RecordNotice(0b11)
+	assert.Equal(t, wire.MemberSet(0b11), group.GetView().Eligible)
+
+	group.SetState(0, health.Healthy)
+	group.SetState(1, health.Healthy)
+	assert.Equal(t, wire.MemberSet(0b01), group.GetView().Eligible, "with direct links")
+}
