@@ -35,6 +35,8 @@ type classifiedPacket struct {
 	isDiscarded bool
 	// otherCopyProviders holds the planned providers of the other copy of a two-copy class.
 	otherCopyProviders link.ProviderSet
+	// isHedgeOfWorkingRoute means that the copy has replaced the planned second one, and must be as independent.
+	isHedgeOfWorkingRoute bool
 }
 
 // selectEgressLink gives the copies of a packet to one member, unless the destination's edge eliminates them.
@@ -215,7 +217,8 @@ func (w *worker) sendCopyOnProvider(egress egressChoice, segments wire.SegmentLi
 		HasThirdCopy: packet.hasThirdCopy(),
 		EgressMember: recipient.index,
 	}
-	if packet.otherCopyProviders != 0 {
+	// Probes confirm a list without providers only on the best ones, so a packet that depends on it takes those.
+	if packet.otherCopyProviders != 0 && (segments[1].Provider() != wire.AnyProvider || packet.isHedgeOfWorkingRoute) {
 		if next := w.config.findNeighbor(segments[1].PoP()); next != nil {
 			stamp.Substitute, stamp.HasSubstitute = next.getLink().peer.Selection().SelectProviderExcept(packet.otherCopyProviders, copyNumber)
 		}

@@ -89,7 +89,7 @@ func (w *worker) sendCopies(egress egressChoice, chosen *failover.Route, packet 
 		return reason
 	}
 	if packet.otherCopyProviders != 0 {
-		packet.otherCopyProviders = listProviders(first.Segments)
+		packet.otherCopyProviders, packet.isHedgeOfWorkingRoute = listProviders(first.Segments), isHedged && first.IsWorking()
 	}
 	return max(reason, w.sendProbedCopy(second.egress, &second.Candidate, 1, packet)) // drop.None is the greatest.
 }

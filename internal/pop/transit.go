@@ -85,7 +85,10 @@ func (w *worker) selectSubstitute(selection link.Selection, planned wire.Provide
 func (w *worker) selectHop(next *memberLink, header wire.RouteHeader) mesh.Hop {
 	selection, provider := next.peer.Selection(), header.Segment(header.Index()).Provider()
 	switch {
-	case provider == wire.AnyProvider: // Probes have confirmed the route on the best provider.
+	case provider == wire.AnyProvider:
+		if substitute, ok := header.GetSubstitute(); ok {
+			provider = substitute
+		}
 		provider = selection.SelectProvider(provider, 0)
 	// A small MTU may be found a minute late, and only the controller knows the next best route.
 	case header.Service() == wire.ServiceExpedited && selection.DeliversSplitPackets(provider):

@@ -1,0 +1,27 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTwoCopiesStayIndependentAfterTheirEgressHasRestartedTwice(t *testing.T) {
+	for _, provider := range []string{"a", "b", "c", "d"} {
+		t.Run(provider, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 42, popCount: 3}, func(b *backbone) {
+				flows := []*flow{b.startFlow(trading, iad, lhr), b.startFlow(trading, sin, lhr)}
+				time.Sleep(3 * time.Second)
+				restart := newPoPFailure(lhr)(b)
+				time.Sleep(3 * time.Second)
+				restart()
+				time.Sleep(6 * time.Second)
+				newPoPFailure(lhr)(b)()
+				time.Sleep(8 * time.Second)
+				b.assertNoLoss(observeFlows(flows, 3*time.Second, func() {
+					b.network.applyFault("{action: set_paths, down: true, providers: " + provider + "}")
+				}))
+			})
+		})
+	}
+}
