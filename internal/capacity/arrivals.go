@@ -17,6 +17,8 @@ type sample struct {
 	arrivedAt time.Duration
 	// delay is the delay above the path's base delay.
 	delay time.Duration
+	// jitter is 0 on a path that keeps the order.
+	jitter time.Duration
 	sharing
 	wireBytes, datagramCount, missingCount int
 	// The transmission of delayingBytes is part of delay, because the base delay is that of a probe.
@@ -46,6 +48,7 @@ type bin struct {
 
 func (s *sample) addSample(other *sample) {
 	s.arrivedAt, s.delay = max(s.arrivedAt, other.arrivedAt), min(s.delay, other.delay)
+	s.jitter = max(s.jitter, other.jitter)
 	s.addSharing(other.sharing)
 	s.isUncertain = s.isUncertain || other.isUncertain
 	s.wireBytes += other.wireBytes

@@ -138,7 +138,7 @@ func (n *Node) RecordReception(peer *Peer, reception *link.Reception, records Re
 	missingCount := state.reordering.filterMissingCount(arrivedAt, reception.MissingCount)
 	state.standing.addSample(reception, rawDelay, missingCount)
 	s := sample{
-		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.GetRawDelay()),
+		arrivedAt: arrivedAt, delay: rawDelay.Sub(state.base.GetRawDelay()), jitter: state.reordering.updateJitter(reception),
 		wireBytes: reception.WireBytes, datagramCount: reception.DatagramCount, missingCount: missingCount,
 		delayingBytes: max(min(reception.WireBytes, wire.UnderlayMTU)-maxProbeBytes, 0),
 	}
@@ -179,7 +179,8 @@ func (p *inboundPath) recordPortOffset(s *sample, offset uint32) {
 		return
 	}
 	p.senderPort.addSample(&sample{
-		arrivedAt: s.arrivedAt, delay: s.delay, delayingBytes: s.delayingBytes, wireBytes: int(offset - p.portOffset), isUncertain: s.delay > 2*overflowDelay,
+		arrivedAt: s.arrivedAt, delay: s.delay, jitter: s.jitter,
+		delayingBytes: s.delayingBytes, wireBytes: int(offset - p.portOffset), isUncertain: s.delay > 2*overflowDelay,
 	})
 	p.portOffset = offset
 }

@@ -86,6 +86,7 @@ func fitQueue(bins arrivalLog) queueFit {
 	// A sparse path sees a queue that grows fast as a step, so heavy loss also proves one.
 	hasHeavyLoss := fullCount >= minBinCount && sum.missingCount >= minMissingCount && fit.lossRate > minLossRate
 	fit.isQueue = 4*idleCount < len(bins) && (rise > max(minDelayRise, minRiseToNoise*fit.noise, time.Duration(1.5*wire.UnderlayMTU*nanosecondsPerByte)) || hasHeavyLoss)
+	fit.isQueue = fit.isQueue && (rise > sum.jitter || sum.missingCount > 0) // A few delays of jitter can fit a line by chance.
 	fit.isOverflow = fit.isQueue && fullCount >= minBinCount && (sum.missingCount > 0 || rise > maxOverflowDuration)
 	return fit
 }

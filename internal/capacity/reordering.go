@@ -3,6 +3,9 @@ package capacity
 import (
 	"math"
 	"time"
+
+	"vasterline.dev/vasterline/internal/link"
+	"vasterline.dev/vasterline/internal/wire"
 )
 
 // reorderingFilter keeps overtaken datagrams from passing for the loss of a full queue. It withholds up to as many
@@ -12,6 +15,24 @@ type reorderingFilter struct {
 	lateCount     float64
 	updatedAt     time.Duration
 	withheldCount int
+	// jitter is the longest time by which a datagram has recently been overtaken. It lasts until jitterEndsAt.
+	jitter, jitterEndsAt time.Duration
+	// inOrderSendTime is that of the last datagram that was not late.
+	inOrderSendTime wire.Timestamp
+}
+
+// updateJitter returns how much the delay varies without a queue, which keeps the order.
+func (f *reorderingFilter) updateJitter(reception *link.Reception) time.Duration {
+	const holdTime = 2 * time.Second
+	if reception.ArrivedAt > f.jitterEndsAt {
+		f.jitter = 0
+	}
+	if reception.MissingCount >= 0 {
+		f.inOrderSendTime = reception.Header.SendTime
+	} else if lag := f.inOrderSendTime.Sub(reception.Header.SendTime); 2*lag > f.jitter {
+		f.jitter, f.jitterEndsAt = max(f.jitter, lag), reception.ArrivedAt+holdTime
+	}
+	return f.jitter
 }
 
 // filterMissingCount takes and returns a link.Reception.MissingCount.
