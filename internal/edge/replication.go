@@ -47,27 +47,27 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 }
 
 // sendOneWayCopies applies while no PoP answers. The line may still work outbound, but only one PoP may have kept
-// its session, and a provider may fail unnoticed. So the copies cover both PoPs and two providers.
+// its session, and a provider may fail unnoticed. So the copies cover both PoPs, and those of a call two providers.
+// Further copies of other packets would overload the line.
 func (s *sender) sendOneWayCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
 	var used link.ProviderSet
-	isDuplicated := treatment&wire.TreatmentDuplicated != 0 // Such a packet takes two providers to each recipient.
+	// A packet of a two-copy class already takes two providers to each recipient.
+	mayAddProvider := treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == wire.TreatmentExpedited &&
+		active.getPeer().Selection().GetBestProviders().Len() > 1
 	sendNextCopy := func(recipient *popLink, copyNumber uint8, treatment wire.Treatment) {
-		if isDuplicated {
-			s.sendCopy(recipient, treatment, packet)
+		if mayAddProvider {
+			s.TagPacket(&packet)
+			used.Add(s.SendOnDownLink(recipient.getPeer(), copyNumber, s.adaptTreatment(recipient, treatment, &packet), packet))
 		} else {
-			used.Add(s.SendOnDownLink(&recipient.peers, copyNumber, s.adaptTreatment(recipient, treatment, &packet), packet))
+			s.sendCopy(recipient, treatment, packet)
 		}
 	}
 	if other := s.node.standby.Load(); other != nil && other != active {
 		s.tagDivergentCopies(&packet)
 		sendNextCopy(other, 0, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy)
 	}
-	mayAddProvider := !isDuplicated && active.getPeer().Selection().GetBestProviders().Len() > 1
-	if mayAddProvider {
-		s.TagPacket(&packet)
-	}
 	sendNextCopy(active, 0, treatment)
-	if mayAddProvider && used.Len() == 1 {
+	if used.Len() == 1 {
 		sendNextCopy(active, 1, treatment)
 	}
 }

@@ -44,7 +44,7 @@ func (w *Worker) SendPacket(peer *Peer, treatment wire.Treatment, packet wire.Pa
 func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, packet wire.Packet) {
 	ranking := uplinks.ranking.Load()
 	first, second := ranking.peers[0], ranking.secondPeer
-	if first.sharesUplinks(treatment) {
+	if first.uplink.HasSiblings && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 {
 		first, second = uplinks.selectBulkPeer(w.now, ranking, packet.Data), nil
 	}
 	selection := first.Selection()
@@ -61,20 +61,10 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 }
 
 // SendOnDownLink queues one copy of packet on the first or, with copyNumber 1, the second provider, and returns that provider.
-func (w *Worker) SendOnDownLink(uplinks *UplinkSet, copyNumber uint8, treatment wire.Treatment, packet wire.Packet) wire.ProviderID {
-	ranking := uplinks.ranking.Load()
-	peer := ranking.peers[0]
-	if peer.sharesUplinks(treatment) {
-		peer = uplinks.selectBulkPeer(w.now, ranking, packet.Data)
-	}
+func (w *Worker) SendOnDownLink(peer *Peer, copyNumber uint8, treatment wire.Treatment, packet wire.Packet) wire.ProviderID {
 	provider := peer.Selection().SelectProvider(wire.AnyProvider, copyNumber)
 	w.writePacket(peer, provider, &wire.AccessPacket{Treatment: treatment, Packet: packet}, true)
 	return provider
-}
-
-// sharesUplinks reports whether flows with treatment are spread over the uplinks of p's site.
-func (p *Peer) sharesUplinks(treatment wire.Treatment) bool {
-	return p.uplink.HasSiblings && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0
 }
 
 // selectOtherProvider returns a provider other than avoided if one works, so that two copies share neither uplink nor provider.

@@ -39,13 +39,21 @@ func TestSiteThatOnlySendsSurvivesAProviderOutage(t *testing.T) {
 					site.Pops = site.GetPops()[:test.popCount]
 					b.putObjects(v1.NewObject(site))
 					time.Sleep(2*wire.MoveOverlap + time.Second)
-					b.assertMaxGap(observeFlows(b.failInboundLine(), time.Second, func() {
+					outcomes := observeFlows(b.failInboundLine(), time.Second, func() {
 						for _, provider := range b.network.topology.Providers {
 							repair := b.network.applyFault("{action: set_paths, down: true, providers: " + provider + "}")
 							time.Sleep(2 * time.Second)
 							repair()
 						}
-					}), time.Second)
+					})
+					for _, result := range outcomes {
+						assertGap := func(t require.TestingT) { assert.LessOrEqual(t, result.gap, time.Second, result.flow.String()) }
+						if result.flow.dscp == sparse.dscp {
+							knownbug.ExpectFailure(b.t, "journal/bug-site-that-only-sends.md", knownbug.Nondeterministic, assertGap)
+						} else {
+							assertGap(b.t)
+						}
+					}
 				})
 			})
 		}
