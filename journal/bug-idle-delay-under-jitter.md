@@ -6,9 +6,6 @@
 
 **Fix.** The threshold grows with the noise between the samples of an idle path, to at most 3.5 ms. A steady or busy path still needs the confirmation. None of 60 runs failed then.
 
-That left a second cause, which the test's one seed hid until an unrelated change: in 7 of 34 seeds, a few delays fitted a line by chance and passed for a queue.
-A queue without loss must now raise the delay by more than datagrams have been overtaken in the last 2 s. Then 88 of 88 seeds passed.
-
 **Cost.** On an idle path with jitter, one sample that is too low by up to 3.5 ms is believed.
 
 **Test.** `TestIdlePathWithJitterReportsItsLeastDelay`.

@@ -6,6 +6,9 @@
 
 **Fix.** The capacity measurement ignores as many missing datagrams as have arrived late on that path in about the last 400 ms.
 
-**Cost.** None on a path that keeps the order. On another, a real overflow is seen later.
+That left a second cause, which the test's one seed hid until an unrelated change: in 7 of 34 seeds, a few delays fitted a line by chance and passed for a queue.
+A queue without loss must now raise the delay by more than datagrams have been overtaken in the last 2 s. Then 88 of 88 seeds passed.
+
+**Cost.** None on a path that keeps the order. On another, a real queue or overflow is seen later.
 
 **Test.** `TestReorderingIsNoOverflow`.
