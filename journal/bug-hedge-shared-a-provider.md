@@ -5,6 +5,7 @@
 - **Cause:** a hold-down is a doubt, so a hedge replaced the planned second copy. Its list names no providers, so each hop took the best one, that of the first copy.
 - **Fix:** while the first copy's route works, such a hedge carries a substitute provider that the first copy does not use. Hops without a planned provider prefer it.
 - **Rejected:** writing providers into the list, which would then belong to no epoch. A third copy, which an edge in quarantine drops with the others.
-- **Limit:** a hedge on a planned route to the site's other PoP keeps that route's providers.
+- **Limit:** a hedge on a planned route to the site's other PoP keeps that route's providers. No fix has been tried.
+  `TestHedgeToTheOtherPoPOfASiteAvoidsTheProviderOfTheFirstCopy` loses 7 packets, and is expected to fail.
 - **Cost:** the hedge may be slower.
 - **Test:** `TestTwoCopiesStayIndependentAfterTheirEgressHasRestartedTwice`.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -261,4 +262,16 @@ func BenchmarkSum(b *testing.B) {
 	for b.Loop() {
 		Sum(data, 0)
 	}
+}
+
+func TestFragmentThatOvertakesTheFirstHasTheLabelOfItsFlow(t *testing.T) {
+	cases := buildValidCases()
+	var first, later Flow
+	require.True(t, Parse(cases["IPv4 first fragment"].packet, &first))
+	require.True(t, Parse(cases["IPv4 later fragment"].packet, &later))
+	var cache FragmentCache
+	cache.ResolveFragment(0, 1, &later)
+	knownbug.ExpectFailure(t, "journal/bug-fragments-had-another-label.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.Equal(t, first.Label(1), later.Label(1))
+	})
 }
