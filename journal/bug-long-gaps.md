@@ -23,7 +23,7 @@ Of 2,000 rounds with 4 to 6 faults other than loss, eight broke `recovery`, and 
 
 | Faults | Gap | Cause |
 | --- | --- | --- |
-| A site only sends, and a provider fails | Until a fault ends | [Fixed for calls](bug-site-that-only-sends.md) |
+| A site only sends, and a provider fails | Until a fault ends | [Two failed attempts](bug-site-that-only-sends.md) |
 | A site only sends, and both its PoPs restart or die (two rounds) | The same | A handshake needs both directions. |
 | A site only sends, its provider fails and one PoP restarts | The same | The copy on the other provider goes to the PoP without a session. |
 | A site only sends, and its member and its other PoP fail | The same | The edge leaves a member only for one that answers. |

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
-	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -22,8 +21,10 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 	secondMember := s.node.secondMember.Load()
 	switch {
 	case active.getPeer().Selection().State() == health.Down:
-		s.sendOneWayCopies(active, treatment, packet)
-		return
+		// No PoP answers, but the line may still work outbound, and only one of them may have kept its session.
+		if other := s.node.standby.Load(); other != nil && other != active {
+			s.sendDivergentCopy(other, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy, &packet)
+		}
 	case standby != nil && treatment&wire.TreatmentExclusive == wire.TreatmentExclusive && active.supportsPins.Load() && !standby.peers.IsUnresponsive():
 		s.sendCopy(standby, treatment&^wire.StandbyTreatments|wire.TreatmentFallback, packet)
 		treatment |= wire.TreatmentSecondCopy
@@ -46,38 +47,7 @@ func (s *sender) sendCopies(active *popLink, hint cachedHint, packet wire.Packet
 	s.sendCopy(active, treatment, packet)
 }
 
-// sendOneWayCopies applies while no PoP answers. The line may still work outbound, but only one PoP may have kept
-// its session, and a provider may fail unnoticed. So the copies cover both PoPs, and those of a call two providers.
-// Further copies of other packets would overload the line.
-func (s *sender) sendOneWayCopies(active *popLink, treatment wire.Treatment, packet wire.Packet) {
-	var used link.ProviderSet
-	// A packet of a two-copy class already takes two providers to each recipient.
-	mayAddProvider := treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == wire.TreatmentExpedited &&
-		active.getPeer().Selection().GetBestProviders().Len() > 1
-	sendNextCopy := func(recipient *popLink, copyNumber uint8, treatment wire.Treatment) {
-		if mayAddProvider {
-			s.TagPacket(&packet)
-			used.Add(s.SendOnDownLink(recipient.getPeer(), copyNumber, s.adaptTreatment(recipient, treatment, &packet), packet))
-		} else {
-			s.sendCopy(recipient, treatment, packet)
-		}
-	}
-	if other := s.node.standby.Load(); other != nil && other != active {
-		s.tagDivergentCopies(&packet)
-		sendNextCopy(other, 0, treatment&^wire.TreatmentDiverted|wire.TreatmentFallback|wire.TreatmentSecondCopy)
-	}
-	sendNextCopy(active, 0, treatment)
-	if used.Len() == 1 {
-		sendNextCopy(active, 1, treatment)
-	}
-}
-
 func (s *sender) sendCopy(recipient *popLink, treatment wire.Treatment, packet wire.Packet) {
-	s.SendOnUplinks(&recipient.peers, s.adaptTreatment(recipient, treatment, &packet), packet)
-}
-
-// adaptTreatment sets the flags that depend on the version of recipient.
-func (s *sender) adaptTreatment(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) wire.Treatment {
 	switch {
 	case !recipient.supportsPins.Load(): // It would answer an unknown flag with a hint.
 		treatment &^= wire.TreatmentFallback
@@ -86,18 +56,14 @@ func (s *sender) adaptTreatment(recipient *popLink, treatment wire.Treatment, pa
 	default:
 		treatment |= wire.TreatmentSupportsPins
 	}
-	return treatment
+	s.SendOnUplinks(&recipient.peers, treatment, packet)
 }
 
 func (s *sender) sendDivergentCopy(recipient *popLink, treatment wire.Treatment, packet *wire.Packet) {
-	s.tagDivergentCopies(packet)
-	s.sendCopy(recipient, treatment, *packet)
-}
-
-func (s *sender) tagDivergentCopies(packet *wire.Packet) {
 	s.TagPacket(packet)
 	packet.Tag = packet.Tag.AddPin(s.pin.pin)
 	packet.Tag.IsDivergent = true
+	s.sendCopy(recipient, treatment, *packet)
 }
 
 // findWorkingStandby returns nil if there is none other than active.

@@ -60,13 +60,6 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 	w.writePacket(second, selectOtherProvider(second.Selection(), provider), &record, true)
 }
 
-// SendOnDownLink queues one copy of packet on the first or, with copyNumber 1, the second provider, and returns that provider.
-func (w *Worker) SendOnDownLink(peer *Peer, copyNumber uint8, treatment wire.Treatment, packet wire.Packet) wire.ProviderID {
-	provider := peer.Selection().SelectProvider(wire.AnyProvider, copyNumber)
-	w.writePacket(peer, provider, &wire.AccessPacket{Treatment: treatment, Packet: packet}, true)
-	return provider
-}
-
 // selectOtherProvider returns a provider other than avoided if one works, so that two copies share neither uplink nor provider.
 func selectOtherProvider(selection link.Selection, avoided wire.ProviderID) wire.ProviderID {
 	best, alternative := selection.SelectProvider(wire.AnyProvider, 0), selection.SelectProvider(wire.AnyProvider, 1)
