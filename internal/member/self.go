@@ -92,7 +92,8 @@ func (s *Self) Update(now time.Duration, conditions *Conditions) wire.MemberStat
 	} else if isWarm {
 		s.ports.RecordFault(s.unimpairedAt, health.TimedOut)
 	}
-	if (isWarm || s.hasStartedWithPoP) && !isImpaired && now >= s.ports.ReleaseTime() {
+	isHeldDown := now < s.ports.ReleaseTime() && view.Eligible&^view.Drained&^(1<<s.Index) != 0 // A drained sibling may be stopped.
+	if (isWarm || s.hasStartedWithPoP) && !isImpaired && !isHeldDown {
 		s.balanceLoad(now, view, conditions)
 		status.Weight = uint16(max(baseWeight*conditions.getRelativeSize(s.Index)*math.Exp(s.logWeightFactor), 1))
 	}

@@ -84,3 +84,20 @@ func TestFlappingPortOfAMemberLosesNothingAfterItsSecondFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestHoldDownOfAMemberKeepsNoTrafficOnADrainedSibling(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 14, popCount: 3, memberCounts: map[string]int{"lhr": 2}}, func(b *backbone) {
+		flows := []*flow{b.startFlow(large, lhr, iad), b.startFlow(large, iad, lhr)}
+		sibling := b.members[lhr][1]
+		b.setMemberDrained(sibling, true)
+		time.Sleep(stableTime)
+		for range 3 {
+			repair := b.network.applyFault("{providers: a, down: true, action: set_member, pop: lhr, member: 0}")
+			time.Sleep(5 * time.Second)
+			repair()
+			time.Sleep(8 * time.Second)
+		}
+		b.assertNoLoss(observeFlows(flows, 2*time.Second, sibling.stop))
+	})
+}
