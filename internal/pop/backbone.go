@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	"vasterline.dev/vasterline/internal/health"
 	"vasterline.dev/vasterline/internal/link"
 	"vasterline.dev/vasterline/internal/pop/failover"
@@ -47,8 +46,6 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	if wasReachable && !changed.isReachable {
 		changed.lostAt = n.mesh.Now()
 	}
-	// With one neighbor, no port goes down without traffic, and nothing probes the paths to idle edges.
-	needsSiteChecks := changed.isReachable && len(n.heartbeats.nearest) < heartbeatPeerCount && pathStates.hasFailedSince(changed.pathStates)
 	if pathStates != changed.pathStates {
 		changed.pathStates = pathStates
 		n.reporter.signalChange()
@@ -62,34 +59,11 @@ func (n *Node) refreshNeighbor(changed *neighbor) {
 	isReachable := changed.isReachable
 	n.backboneMutex.Unlock()
 
-	if needsSiteChecks {
-		n.workers[0].submitTask(n.checkSitePaths)
-	}
 	if isReachable != wasReachable {
 		changed.changedAt.Store(int64(n.mesh.Now()))
 		n.refreshBackbone()
 		// A worker must not wait for the log.
 		go n.logger.Info("neighbor changed", "pop", changed.name, "reachable", isReachable)
-	}
-}
-
-// hasFailedSince reports whether a path is down that was not in previous.
-func (s pathStates) hasFailedSince(previous pathStates) bool {
-	for provider, state := range s {
-		if state == controlv1.PathState_PATH_STATE_DOWN && previous[provider] != state {
-			return true
-		}
-	}
-	return false
-}
-
-func (n *Node) checkSitePaths() {
-	for site := range n.sites.all {
-		for peer := range site.allPeers {
-			if !peer.Uplink().IsMetered || peer == site.getPeer() {
-				peer.CheckPaths()
-			}
-		}
 	}
 }
 

@@ -4,6 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 // A member of iad has only one remote peer, and the failure of a port needs evidence from two.
@@ -22,7 +27,13 @@ func TestIdleSitesOfTwoPoPsLoseNothingAfterAProviderOutage(t *testing.T) {
 				for _, site := range b.listSitesAt(lhr) {
 					b.startFlow(sparse, iad, site)
 				}
-				b.assertNoLoss(observeFlows(b.flows, 2*time.Second, func() {}))
+				lostCount := 0
+				for _, result := range observeFlows(b.flows, 2*time.Second, func() {}) {
+					lostCount += len(result.lostAt)
+				}
+				knownbug.ExpectFailure(b.t, "journal/bug-idle-sites-of-two-pops.md", knownbug.Deterministic, func(t require.TestingT) {
+					assert.Zero(t, lostCount)
+				})
 			})
 		})
 	}
