@@ -1,4 +1,4 @@
-# Fixes used the CPU time that the full-scale lab needs
+# Fixes used the CPU time that the full-scale lab needs (partly open)
 
 **Found by** a run of the lab with 120 PoPs, 9,000 sites and 20 writes a second, before the release of 0.3.0.
 
@@ -18,3 +18,18 @@ Each connection keeps its HMAC states, and the lists are compared directly. Afte
 **Kept.** A PoP syncs each revision, and stores its usage every second. Together that is about 2% of the lab's CPU time.
 
 **Tests.** `TestReadingTheSuspendedTimeDoesNotNotifyTheScheduler`, `TestVerifyingAMACDoesNotAllocate` and `TestLookupsDoNotAllocate`.
+
+## Open
+
+After these fixes, three runs of each version alternated on an idle machine with 32 cores. The figures are medians.
+
+| | 0.2.0 | 772ab63 |
+| --- | --- | --- |
+| Valid runs that passed | 3 | 1 |
+| Steal time of each run | 0.4, 3.2, 0.7% | 3.2, 0.3, 0.2% |
+| Cores of all PoPs, and of all replicas | 11.6, 1.5 | 12.5, 2.3 |
+| Epochs | 195 | 334 |
+| Latency of a write | 0.78 s | 1.29 s |
+
+The other two runs were invalid, with outages of 8.1 and 3.4 s. All three had longer gaps after the last fault, in a period that includes the PoPs' reconnection to the controller.
+That cause is not traced. The further epochs come from site moves, each of which now publishes its reservations. No test of `make test` is large enough to show this.
