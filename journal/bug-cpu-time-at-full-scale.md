@@ -32,4 +32,5 @@ After these fixes, three runs of each version alternated on an idle machine with
 | Latency of a write | 0.78 s | 1.29 s |
 
 The other two runs were invalid, with outages of 8.1 and 3.4 s. All three had longer gaps after the last fault, in a period that includes the PoPs' reconnection to the controller.
-That cause is not traced. The further epochs come from site moves, each of which now publishes its reservations. No test of `make test` is large enough to show this.
+Each follower then sends every PoP the partition's revisions, beside the leader. `TestFollowerLeavesTheBacklogOfAPartitionToTheLeader` shows that and is expected to fail, but its share of the gaps is not measured.
+The further epochs come from site moves, each of which now publishes its reservations. No test of `make test` is large enough to show the overload itself.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vasterline.dev/vasterline/internal/controller/store"
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -54,6 +55,32 @@ func TestFollowerSendsNoRevisionThatTheLeaderDelivers(t *testing.T) {
 			return cluster.sentBytes[firstReplicaID+replicaIndex].Load() - before
 		}
 		require.Less(t, measureSentBytes(1), measureSentBytes(0)/20)
+	})
+}
+
+func TestFollowerLeavesTheBacklogOfAPartitionToTheLeader(t *testing.T) {
+	runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+		setIsolated := func(isIsolated bool) {
+			for index := range cluster.replicas {
+				cluster.isIsolated[firstReplicaID+index].Store(isIsolated)
+			}
+		}
+		setIsolated(true)
+		for range 40 {
+			for range 100 {
+				cluster.addSite()
+			}
+			time.Sleep(time.Second)
+		}
+		leaderBytes, followerBytes := &cluster.sentBytes[firstReplicaID], &cluster.sentBytes[firstReplicaID+1]
+		leaderBytes.Store(0)
+		followerBytes.Store(0)
+		setIsolated(false)
+		time.Sleep(10 * time.Second)
+		requireState(t, pop, 4001, 1, 1)
+		knownbug.ExpectFailure(t, "journal/bug-cpu-time-at-full-scale.md", knownbug.Nondeterministic, func(t require.TestingT) {
+			require.Less(t, followerBytes.Load(), leaderBytes.Load()/3)
+		})
 	})
 }
 
