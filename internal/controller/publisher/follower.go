@@ -35,6 +35,10 @@ func (p *Publisher) watchReceipts(ctx context.Context) {
 		if p.waitForLeaderDelivery(ctx, version) {
 			overdueSince = time.Time{}
 			p.isDeliveryStalled.Store(false)
+		} else if !p.hasRecentReceipt() { // When a partition ends, the leader sends its backlog.
+			overdueSince = time.Time{}
+			p.isDeliveryStalled.Store(false)
+			p.markOverdue(wire.ConfigVersion{})
 		} else {
 			overdueSince = cmp.Or(overdueSince, waitStart)
 			p.isDeliveryStalled.Store(time.Since(overdueSince) >= largeRelayDelay)
@@ -68,6 +72,12 @@ func (p *Publisher) waitForLeaderDelivery(ctx context.Context, version wire.Conf
 	default:
 		return false
 	}
+}
+
+func (p *Publisher) hasRecentReceipt() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.receipts.receivedAt) < receiptTimeout
 }
 
 func (p *Publisher) markOverdue(version wire.ConfigVersion) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vasterline.dev/vasterline/internal/controller/store"
-	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -78,9 +77,7 @@ func TestFollowerLeavesTheBacklogOfAPartitionToTheLeader(t *testing.T) {
 		setIsolated(false)
 		time.Sleep(10 * time.Second)
 		requireState(t, pop, 4001, 1, 1)
-		knownbug.ExpectFailure(t, "journal/bug-cpu-time-at-full-scale.md", knownbug.Nondeterministic, func(t require.TestingT) {
-			require.Less(t, followerBytes.Load(), leaderBytes.Load()/3)
-		})
+		require.Less(t, followerBytes.Load(), leaderBytes.Load()/3)
 	})
 }
 
