@@ -19,6 +19,8 @@ const (
 	reservationLead = 100 * time.Millisecond
 	// maxHandoverDelay bounds the delay of that revision, and so of any later one.
 	maxHandoverDelay = 500 * time.Millisecond
+	// reservationInterval separates the solves for a series of handovers, because every PoP pays for each epoch.
+	reservationInterval = maxHandoverDelay - reservationLead
 	// For fallbackTime after a handover, a new ingress sends to the sites' old PoP until a probe confirms the new one.
 	fallbackTime = wire.MoveOverlap
 )
@@ -141,6 +143,7 @@ func (l *leader) solveWithReservations(input solver.Input) *solver.Plan {
 			input.Reservations = append(input.Reservations, set.reservations...)
 		} else {
 			newSets, input.Handovers = append(newSets, set), append(input.Handovers, set.handovers)
+			l.reservedAt = time.Now()
 		}
 	}
 	plan := solver.Solve(input)

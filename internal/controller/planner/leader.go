@@ -45,6 +45,8 @@ type leader struct {
 	publishTimes []time.Time
 	// activeSets apply to the next solve, and publishedSets applied to the last one.
 	activeSets, publishedSets []*reservationSet
+	// reservedAt is the start of the last solve that had a new set.
+	reservedAt time.Time
 	// previous is nil until the first solve.
 	previous *Snapshot
 }
@@ -128,7 +130,7 @@ func (l *leader) readInput() (urgentAt time.Time) {
 	}
 	clear(l.installed)
 	if l.readReservations() {
-		urgentAt = time.Now().Add(-coalescingDelay)
+		urgentAt = time.Now().Add(max(0, reservationInterval-time.Since(l.reservedAt)) - coalescingDelay)
 	}
 	l.mutex.Unlock()
 
