@@ -32,14 +32,15 @@ func (p *Publisher) watchReceipts(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, version := p.options.Config.Changed(), p.options.FindCommittedVersion().ConfigVersion
 		waitStart := time.Now()
-		if p.waitForLeaderDelivery(ctx, version) {
+		switch {
+		case p.waitForLeaderDelivery(ctx, version):
 			overdueSince = time.Time{}
 			p.isDeliveryStalled.Store(false)
-		} else if !p.hasRecentReceipt() { // When a partition ends, the leader sends its backlog.
+		case !p.hasRecentReceipt(): // When a partition ends, the leader sends its backlog.
 			overdueSince = time.Time{}
 			p.isDeliveryStalled.Store(false)
 			p.markOverdue(wire.ConfigVersion{})
-		} else {
+		default:
 			overdueSince = cmp.Or(overdueSince, waitStart)
 			p.isDeliveryStalled.Store(time.Since(overdueSince) >= largeRelayDelay)
 			p.markOverdue(version)
