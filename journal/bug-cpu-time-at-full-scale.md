@@ -10,7 +10,7 @@
 - After any prefix had changed its owner, every packet of a two-copy class needed a second longest-prefix match for 3 s.
 - Every policy change sorted a map for each attached site, twice.
 - Each control datagram initialized an HMAC, and each wake of a PoP's session compared two lists of replicas by reflection.
-- Followers [sent most revisions](bug-leader-without-pops.md#followers-overtook-a-working-leader) beside the leader.
+- Followers [sent most revisions](bug-followers-overtook-the-leader.md) beside the leader.
 
 **Fix.** The clocks are read without notifying the scheduler, the match is limited to reassigned prefixes, and the keys are sorted when a policy is compiled.
 Each connection keeps its HMAC states, and the lists are compared directly. After the first two, the 70 PoPs took 9.7 cores.

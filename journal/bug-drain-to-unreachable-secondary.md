@@ -9,13 +9,6 @@
 - **Cost:** a flow leaves a drained PoP about 200 ms and a round trip later.
 - **Test:** `TestDrainLosesNothingWhenTheSiteDoesNotReachItsOtherPoP`.
 
-## Between members
-
-An ingress keeps one grade per site and PoP, so it cannot ask the next member. A member now probes an edge whose own probe is 2 s overdue. It passes the packets for such an
-edge, or for one without a session, to a sibling at once, without waiting for that sibling's reply. A link that fails less than about 10 s before the drain is still found only by the traffic.
-
-Test: `TestDrainOfAMemberLosesNothingWhenTheSiteDoesNotReachTheOther`.
-
 ## Open
 
 If the first flow of an ingress to the site starts later in the drain, it loses about 0.85 s (`TestFlowThatStartsDuringADrainAvoidsAPoPThatItsSiteDoesNotReach`, marked as expected to fail).

@@ -20,28 +20,3 @@ while the leader's large datagrams were dropped. A whole configuration, and any 
 **Cost.** One transfer of the leadership.
 
 **Tests.** `TestFollowerDeliversRevisionsWhileTheLeaderReachesNoPoP`, `TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot`, `TestFollowerSendsNoRevisionThatTheLeaderDelivers` and `TestLeadershipMovesToAReplicaThatMorePoPsReach`.
-
-## Paths that drop only large datagrams
-
-**Found by** an independent model tester of that fix. With an MTU of 500 bytes between the leader and the PoPs, no PoP got new routes, the leader stayed, and the status was `healthy`.
-
-**Cause.** Acknowledgements and keepalives kept each blocked connection open, and open connections counted as contact. The health ignored the epoch and revision that a PoP reports.
-
-**Fix.** Every datagram already names the count of large packets that its sender has sent. Either end closes a PoP's connection once three are missing and no byte has been readable for 3 s more.
-A handshake needs large datagrams, so the replica stays without the PoP, and hands over. Separately, a PoP or member that lacks the routes or configuration of about 3 s ago is a `CONTROL` fault.
-
-**Rejected.** Closing the connection of a PoP that reports an old epoch would restart every long transfer of a configuration.
-
-**Cost.** A counter per received control packet. A PoP whose paths to every replica drop large datagrams stops reporting, and gets revisions only from other PoPs.
-
-**Tests.** `TestLeaderWhosePathsDropLargeDatagramsLosesItsSessions`, `TestProgressReaderFailsOnlyWhileLargeDatagramsStayLost` and `TestPoPThatReportsOutdatedRoutesOrConfigurationIsAFault`.
-
-## Followers overtook a working leader
-
-**Found by** the full-scale lab, in which followers sent 40 Mbit/s during 20 site moves a second.
-
-**Cause.** The planner holds each batch for up to 500 ms, so a revision can wait 1 s. Followers sent it after 700 ms, before its routes were prepared.
-
-**Fix.** They wait 0.9 s, and 1.4 s if a PoP has confirmed an earlier revision meanwhile. **Cost:** behind a leader that is cut off, a change is in force 0.2 to 0.7 s later.
-
-**Test.** `TestFollowerSendsNoRevisionThatTheLeaderPrepares`.
