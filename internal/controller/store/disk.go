@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"go.etcd.io/raft/v3"
@@ -28,7 +29,7 @@ const (
 
 // disk is a replica's durable state. The log file is a sequence of Raft's own MsgStorageAppend
 // messages, so loading it replays the code that stored it. The first message holds the snapshot.
-// Only memory is safe for concurrent use.
+// Only memory and getEntries are safe for concurrent use.
 type disk struct {
 	directories Directories
 	memory      *raft.MemoryStorage
@@ -38,6 +39,8 @@ type disk struct {
 	snapshotIndex uint64
 	// hasInvalidTail is set if loadLog stopped before the end of the file.
 	hasInvalidTail bool
+	// appendMutex excludes a truncation from getEntries, because memory panics at a read beyond its last index.
+	appendMutex sync.Mutex
 
 	dataDirectory  *os.File // holds the lock
 	logFile        *os.File
@@ -184,6 +187,8 @@ func (d *disk) updateMemory(message *raftpb.Message) error {
 		d.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 		d.position.raiseTo(position{Term: message.GetTerm(), Vote: message.GetVote()})
 	}
+	d.appendMutex.Lock()
+	defer d.appendMutex.Unlock()
 	return errors.Join(d.memory.Append(message.Entries), d.memory.SetHardState(d.hardState))
 }
 
@@ -247,11 +252,18 @@ func (d *disk) writeMessages(messages ...*raftpb.Message) error {
 
 // getEntries returns the stored entries with an index in (after, through].
 func (d *disk) getEntries(after, through uint64) ([]*raftpb.Entry, error) {
+	return d.getEntryBatch(after, through, math.MaxUint64)
+}
+
+// getEntryBatch limits the result of getEntries to maxSize bytes, or one entry.
+func (d *disk) getEntryBatch(after, through, maxSize uint64) ([]*raftpb.Entry, error) {
+	d.appendMutex.Lock()
+	defer d.appendMutex.Unlock()
 	lastIndex, err := d.memory.LastIndex()
 	if through = min(through, lastIndex); err != nil || through <= after {
 		return nil, err
 	}
-	return d.memory.Entries(after+1, through+1, math.MaxUint64)
+	return d.memory.Entries(after+1, through+1, maxSize)
 }
 
 // rewriteLog atomically replaces the log file with the current snapshot and the entries after it.

@@ -48,7 +48,7 @@ func (s *Store) tickProgress() {
 
 // estimateTransferTime bounds how long a leader needs to send a majority the entries after commitIndex.
 func (s *Store) estimateTransferTime(commitIndex uint64) time.Duration {
-	entries, _ := s.disk.memory.Entries(commitIndex+1, s.position.LogIndex+1, maxBatchSize) // Uncommitted entries are never compacted.
+	entries, _ := s.disk.getEntryBatch(commitIndex, s.position.LogIndex, maxBatchSize) // Uncommitted entries are never compacted.
 	size := getPayloadSize(&raftpb.Message{Entries: entries})
 	if !s.hasMajority(func(p *peer) bool { return p.isIntact() && p.header.Position.LogIndex >= commitIndex }) {
 		size += s.snapshotSize + 2*max(s.compactionSize, s.snapshotSize) // The log reaches back to the previous snapshot.
