@@ -31,7 +31,7 @@ func newBackupCommand() *cobra.Command {
 		return call.saveBackup(call.arguments[0], content)
 	})
 	configPath := command.Flags().String("offline", "", "read the disk of the stopped replica with this configuration `file`; needs no majority")
-	isSalvage := command.Flags().Bool("salvage", false, "with --offline, save what a damaged, rolled-back or fenced replica still holds to a new file")
+	isSalvage := command.Flags().Bool("salvage", false, "with --offline, save what a damaged, rolled-back, removed or fenced replica still holds to a new file")
 	runOnline := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *configPath == "" {

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// ErrIncompleteBackup is returned by WriteOfflineBackup for a damaged, rolled-back or fenced replica.
+// ErrIncompleteBackup is returned by WriteOfflineBackup for a damaged, rolled-back, removed or fenced replica.
 var ErrIncompleteBackup = errors.New("this replica may lack acknowledged writes")
 
 // Bootstrap creates a new cluster in a replica's directories. With several members, each of them
@@ -168,6 +168,8 @@ func (d *disk) describeDataLoss(stored marker, cluster clusterState) string {
 		return d.markerFile.Name() + " was lost or rolled back"
 	case d.isCopy(stored):
 		return d.markerFile.Name() + " is a copy, which may be old"
+	case stored.IsRemoved:
+		return "it was removed from the cluster"
 	case cluster.Fence != nil:
 		return "the cluster is fenced"
 	case stored.LacksWrites:

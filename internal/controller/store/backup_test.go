@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -78,5 +81,27 @@ func TestRestoreExceedsEveryKnownGeneration(t *testing.T) {
 
 		_, err := ReadBackup(bytes.NewReader(backup.Bytes()[:backup.Len()-1]))
 		require.ErrorContains(t, err, "truncated")
+	})
+}
+
+func TestOfflineBackupOfARemovedReplicaIsIncomplete(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader, followers := c.waitForLeader()
+		remaining := followers[1]
+		writeBackup := func(id uint64) error { return WriteOfflineBackup(c.getDirectories(id), &listMachine{}, io.Discard) }
+		for _, removed := range []uint64{followers[0], leader} {
+			require.NoError(t, c.getReplica(remaining).RemoveMember(t.Context(), removed))
+			c.waitForState(removed, StateRemoved)
+			time.Sleep(time.Minute)
+			c.writeValues(remaining, fmt.Sprint("without ", removed))
+			c.killReplicas(removed)
+			require.ErrorIs(t, writeBackup(removed), ErrIncompleteBackup)
+			c.startReplicas(removed)
+			time.Sleep(time.Minute)
+			c.killReplicas(removed)
+			require.ErrorContains(t, writeBackup(removed), "removed from the cluster")
+		}
+		c.killReplicas(remaining)
+		require.NoError(t, writeBackup(remaining))
 	})
 }

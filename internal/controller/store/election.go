@@ -167,6 +167,7 @@ func (s *Store) updateState() {
 	}
 	if state != s.state {
 		s.state = state
+		s.recordRemoval()
 		s.options.Logger.Info("replica state changed", "state", state, "term", term, "leader", status.Lead)
 		s.publishStatus()
 	}

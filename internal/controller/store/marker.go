@@ -50,6 +50,8 @@ type marker struct {
 	IsComplete bool `json:"is_complete"`
 	// LacksWrites is set from a leader's notice that shows a write which this log lacks, until the replica serves again.
 	LacksWrites bool `json:"lacks_writes,omitempty"`
+	// IsRemoved is set from a membership that lacks this replica, until it serves again. Its log may lack that membership.
+	IsRemoved bool `json:"is_removed,omitempty"`
 	// Peers holds the highest position that each other member has reported.
 	Peers map[uint64]position `json:"peers"`
 	// FileID identifies the file that this marker was written to. In another file it is a copy, which may be old.

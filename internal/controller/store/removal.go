@@ -44,6 +44,14 @@ func (s *Store) RemoveMember(ctx context.Context, id uint64) error {
 	return s.ConfirmMembership(ctx)
 }
 
+// recordRemoval updates marker.IsRemoved after a change of s.state.
+func (s *Store) recordRemoval() {
+	isRemoved := s.state == StateRemoved || s.marker.IsRemoved && s.state != StateLeader && s.state != StateFollower
+	if s.marker.IsRemoved != isRemoved {
+		s.marker.IsRemoved, s.nextBatch.isMarkerDirty = isRemoved, true
+	}
+}
+
 // ConfirmMembership waits until a majority of the voters knows that the current membership is committed.
 // Until then, they count a removed replica in their elections.
 func (s *Store) ConfirmMembership(ctx context.Context) error {

@@ -1,0 +1,15 @@
+# The offline backup of a removed replica replaced a good file
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** `backup --offline` on a removed replica exited with 0. The file lacked every write since the removal.
+
+**Cause.** The command did not check the membership. Nor would the log always show the removal, which a replica can learn from a peer's hello.
+
+**Fix.** A replica records the state `removed` in its marker. The command then fails, unless it has `--salvage`.
+
+**Limit.** A replica that was stopped before it learned of its removal, or was removed while it ran 0.2.0, has no such record. Its backup is as old as that of any stopped replica.
+
+**Cost.** One sync at the removal.
+
+**Test.** `TestOfflineBackupOfARemovedReplicaIsIncomplete`.
