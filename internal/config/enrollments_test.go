@@ -147,3 +147,24 @@ func runRandomRestores(t *testing.T, seed uint64) {
 		backups = append(backups, c.machine.State())
 	}
 }
+
+func TestLateRevocationOfADroppedNodeCreatesARevision(t *testing.T) {
+	c, older, newer := dropRouters(t)
+	c.restoreBackups(newer)
+	c.mustApply(formatSiteRevocation("acme-1"))
+	late := c.machine.State()
+	for _, isForced := range []bool{false, true} {
+		c.restoreBackup(older, 3, isForced)
+		c.adoptRevocations(newer)
+		published := c.machine.State()
+		c.adoptRevocations(late)
+		update := c.machine.State().UpdateSince(published.generation, published.revision)
+		require.NotNil(t, update, "PoPs receive only new revisions")
+		require.False(t, update.Full)
+		c.adoptRevocations(late)
+		require.Equal(t, update.Revision, c.machine.Revision())
+		c.restoreBackups(newer)
+		require.Nil(t, c.findSite("acme-1").Identity)
+		require.NotNil(t, c.findSite("acme-2").Identity)
+	}
+}

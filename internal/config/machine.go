@@ -97,7 +97,7 @@ func (m *Machine) Apply(entry []byte) any {
 		t.next = t.base.clone()
 		t.result = &statev1.Result{ErrorCode: uint32(err.Code), Violation: err.Violation}
 	} else {
-		if len(t.changes) > 0 {
+		if t.next.revision != t.base.revision {
 			t.next.history.appendEntry(t.changes, estimateBytes(t.changes), retainedHistoryBytes)
 		}
 		if len(t.auditChanges) > 0 {

@@ -156,6 +156,9 @@ func (t *transaction) finishRestore(request *statev1.FinishRestore) *Error {
 	t.actor, t.next.pendingRestore = &vasterlinev1.Token{Name: restoreActor}, nil
 	t.next.lastSiteID, t.next.lastTenantID = max(t.base.lastSiteID, request.LastSiteId), max(t.base.lastTenantID, request.LastTenantId)
 	if t.base.lastRestore != nil {
+		if !t.base.IsRestorePending() {
+			t.next.revision = t.base.revision + 1 // Even if no object changes: PoPs receive a lineage only with a new revision.
+		}
 		t.next.setUntrackedNodeIDs(t.base.listUntrackedNodeIDs().subtractSet(request.RevokedNodeIdBounds))
 		t.next.addKeyEnrollments(request.RevokedEnrollments)
 		for _, entry := range request.NamedRevocations {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -75,8 +76,20 @@ func getFirstVersion(state *config.State) wire.ConfigVersion {
 // adoptLateRevocations serves the PoPs that were unreachable during the restore, until ctx ends.
 func (r *Replica) adoptLateRevocations(ctx context.Context) {
 	if state := r.machine.State(); state.GetLastRestore() != nil {
-		r.publisher.CollectSupersededConfigs(ctx, getFirstVersion(state), r.proposeRevocations)
+		r.publisher.CollectSupersededConfigs(ctx, getFirstVersion(state), r.publishRevocations)
 	}
+}
+
+// publishRevocations succeeds once a PoP has the result of proposeRevocations, because the sender of held then discards it.
+func (r *Replica) publishRevocations(ctx context.Context, held *publisher.HeldConfig) error {
+	if err := r.proposeRevocations(ctx, held); err != nil {
+		return err
+	}
+	state := r.machine.State()
+	if !r.publisher.WaitForReceipt(ctx, wire.ConfigVersion{Generation: uint8(state.Generation()), Revision: state.Revision()}) {
+		return fmt.Errorf("no PoP has confirmed revision %d", state.Revision())
+	}
+	return nil
 }
 
 func (r *Replica) proposeRevocations(ctx context.Context, held *publisher.HeldConfig) error {
