@@ -41,6 +41,8 @@ type self struct {
 	// leasedFraction holds the bits of the last member.Lease.GetFraction.
 	leasedFraction atomic.Uint64
 	inboundPorts   inboundPorts
+	// isStandbyForDrainedPort includes the hold-down after the repair of that port.
+	isStandbyForDrainedPort atomic.Bool
 
 	// designatedReachable is the set of PoPs that the designated member last reached, if that is another one.
 	designatedReachable atomic.Pointer[wire.PoPSet]
@@ -81,8 +83,10 @@ func (n *Node) updateMemberStatus() {
 		IsReady: n.isReadyAt(now), IsIsolated: n.backbone.Load().lacksMajority, PacketsPerSecond: uint32(n.self.packetRate.measure(now, n.countPackets())),
 	}
 	n.updateInboundPorts(now, config)
+	var workingPorts link.ProviderSet
 	for provider := range (config.ports.Providers &^ n.self.inboundPorts.getFailed()).All() {
 		if n.mesh.Monitor.IsPortWorking(now, provider) {
+			workingPorts.Add(provider)
 			conditions.WorkingPortCount++
 		}
 	}
@@ -90,6 +94,10 @@ func (n *Node) updateMemberStatus() {
 		conditions.RateLimits[declared.GetIndex()%wire.MaxMembers] = declared.GetMaxPacketsPerSecond()
 	}
 	status := n.self.Update(now, &conditions)
+	failedPorts := config.ports.Providers &^ workingPorts
+	hasOtherFault := !conditions.IsReady || conditions.IsIsolated || failedPorts&^config.ports.Drained != 0
+	hasDrainedPortFailed := config.ports.Drained != 0 && (failedPorts != 0 || n.self.isStandbyForDrainedPort.Load())
+	n.self.isStandbyForDrainedPort.Store(status.Weight == 0 && hasDrainedPortFailed && !hasOtherFault)
 	previous := n.self.status.Swap(&status)
 	if !status.IsDesignated {
 		n.self.undesignatedAt.Store(int64(now))
@@ -274,6 +282,7 @@ func (w *worker) handleMemberLinkNotice(notice wire.MemberLinkNotice) {
 func (n *Node) describeMember(now time.Duration, report *controlv1.Report) {
 	status := n.getMemberStatus(false)
 	report.Member, report.MemberWeight, report.UnreachableMembers = uint32(n.self.Index), uint32(status.Weight), uint32(status.Unreachable)
+	report.IsStandbyForDrainedPort = n.self.isStandbyForDrainedPort.Load()
 	report.IsUndesignated = n.hasSiblings() && (!status.IsDesignated || now-time.Duration(n.self.undesignatedAt.Load()) < member.UpdateInterval+handoverDuration)
 }
 

@@ -31,7 +31,8 @@ func (o *observer) findMemberFault(current *Observation, pop *vasterlinev1.Pop, 
 	hasActiveMember := slices.ContainsFunc(pop.ListJoinedMembers(), func(sibling *vasterlinev1.Member) bool {
 		return current.GetMemberState(id, sibling.Index) == vasterlinev1.MemberStatus_ACTIVE
 	})
-	if o.previous != nil && hasActiveMember {
+	isExpected := record.state == vasterlinev1.MemberStatus_STANDBY && current.MemberReports[id][uint32(subject.GetIndex())].GetIsStandbyForDrainedPort()
+	if o.previous != nil && hasActiveMember && !isExpected {
 		if previous, found := o.previous.members[subject]; found && previous.state == record.state {
 			record = previous
 		}

@@ -89,6 +89,22 @@ func TestAMemberThatStaysInactiveIsAFault(t *testing.T) {
 	}
 }
 
+func TestAStandbyForADrainedPortIsNoFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, isDrained := newObservedChain(t), true
+		c.joinMember()
+		c.EditReport = func(report *controlv1.Report) bool {
+			report.MemberWeight = 1
+			c.Planner.HandleReport(&controlv1.Report{Pop: 1, Member: 1, Epoch: report.Epoch, Revision: report.Revision, IsUndesignated: true, IsStandbyForDrainedPort: isDrained})
+			return true
+		}
+		assert.Empty(t, c.observeHealth(90).Causes)
+		isDrained = false
+		assert.Empty(t, c.observeHealth(4).Causes)
+		assert.Contains(t, c.observeHealth(11).String(), "member p0/1 stays a standby")
+	})
+}
+
 func TestTheLossOfOneMemberIsNotThatOfItsSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newObservedChain(t)

@@ -105,6 +105,8 @@ type Report struct {
 	IsUndesignated bool `protobuf:"varint,21,opt,name=is_undesignated,json=isUndesignated,proto3" json:"is_undesignated,omitempty"`
 	// The share of the PoP's traffic that the member asks for.
 	MemberWeight uint32 `protobuf:"varint,22,opt,name=member_weight,json=memberWeight,proto3" json:"member_weight,omitempty"`
+	// The member is a standby, and the only cause is the failure of a drained port.
+	IsStandbyForDrainedPort bool `protobuf:"varint,51,opt,name=is_standby_for_drained_port,json=isStandbyForDrainedPort,proto3" json:"is_standby_for_drained_port,omitempty"`
 	// Bit i is set when the sender does not reach member i.
 	UnreachableMembers uint32          `protobuf:"varint,23,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
 	StrandedSites      []*StrandedSite `protobuf:"bytes,24,rep,name=stranded_sites,json=strandedSites,proto3" json:"stranded_sites,omitempty"`
@@ -264,6 +266,13 @@ func (x *Report) GetMemberWeight() uint32 {
 		return x.MemberWeight
 	}
 	return 0
+}
+
+func (x *Report) GetIsStandbyForDrainedPort() bool {
+	if x != nil {
+		return x.IsStandbyForDrainedPort
+	}
+	return false
 }
 
 func (x *Report) GetUnreachableMembers() uint32 {
@@ -1209,7 +1218,7 @@ var File_vasterline_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xbd\t\n" +
+	"\"vasterline/control/v1/report.proto\x12\x15vasterline.control.v1\"\xfb\t\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x14\n" +
@@ -1230,7 +1239,8 @@ const file_vasterline_control_v1_report_proto_rawDesc = "" +
 	"\rinbound_paths\x18\x0f \x01(\v2\".vasterline.control.v1.PathColumnsR\finboundPaths\x12\x16\n" +
 	"\x06member\x18\x14 \x01(\rR\x06member\x12'\n" +
 	"\x0fis_undesignated\x18\x15 \x01(\bR\x0eisUndesignated\x12#\n" +
-	"\rmember_weight\x18\x16 \x01(\rR\fmemberWeight\x12/\n" +
+	"\rmember_weight\x18\x16 \x01(\rR\fmemberWeight\x12<\n" +
+	"\x1bis_standby_for_drained_port\x183 \x01(\bR\x17isStandbyForDrainedPort\x12/\n" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x12J\n" +
 	"\x0estranded_sites\x18\x18 \x03(\v2#.vasterline.control.v1.StrandedSiteR\rstrandedSites\x12A\n" +
 	"\vedge_groups\x18( \x03(\v2 .vasterline.control.v1.EdgeGroupR\n" +
