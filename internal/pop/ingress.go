@@ -92,6 +92,11 @@ func (w *worker) handleIngressPacket(source *attachedSite, received *ingressPack
 // handleParsedPacket requires w.flow to be that of received.
 func (w *worker) handleParsedPacket(source *attachedSite, received *ingressPacket) drop.Reason {
 	packet, reason := w.classifyPacket(source, received.Data)
+	// A stock router sends its errors from its WAN address. Path MTU discovery needs them, so do what an edge does.
+	if reason == drop.SpoofedSource && received.isFromRouter && ippacket.IsICMPError(received.Data, &w.flow) {
+		ippacket.ReplaceICMPErrorSource(received.Data, &w.flow)
+		packet, reason = w.classifyPacket(source, received.Data)
+	}
 	if reason != drop.None {
 		return reason
 	}
