@@ -10,7 +10,6 @@
 | Hosts that stall for up to 300 ms drop bulk, also in a drain | Probably the pacer's buffer of at most 80 ms | 469 packets in 10 s | `TestDrainOnStallingHostsLosesNoBulk` |
 | A stall of 900 ms moves calls | A silent peer counts as down after 750 ms | 13 of 30 flows | `TestStallOf900MillisecondsMovesNoCall` |
 | An election moves calls of a host with a standing queue | The new leader lacks the minimum delays from before the queue | 3 to 7 reroutes, and none without the election | `TestElectionMovesNoCallBehindAStandingQueue` |
-| A reply takes over 10 ms on a busy host | Scheduling | [6 of 144 runs](bug-wireguard-first-replies.md) | `TestWireGuardSiteBehindMembers` |
 
 **Attempts.** [Late hosts](late-hosts.md), [the last mile](last-mile.md) and [the collapse](congestion-collapse.md) have the earlier ones. No further fix was tried.
 

@@ -10,7 +10,7 @@
 | Four loss tests lost cases, seeds, PoPs or minutes | Restored, and they pass |
 | The soak counted a peak of goroutines only in two samples | Both rules apply. The first can fail on the burst of a replica that resumes. No soak was run. |
 | The stretch checker accepted more | Restored, with [a false verdict](bug-false-stretch-verdicts.md) |
-| `TestWireGuardSiteBehindMembers` allowed replies 3 s | 200 ms. Its earlier limit of 10 ms is [marked](bug-slow-hosts.md). |
+| `TestWireGuardSiteBehindMembers` allowed replies 3 s | 200 ms. Its earlier assertion [limited only the last reply's delay](bug-wireguard-first-replies.md#the-ping-that-was-lost-after-the-drain), relative to the others. |
 | The test of a busy peer | Kept. The design changed, and it now also checks the receiving workers and the gap. A peer's first busy worker is no longer expected to send directly. |
 | A stale disk excuses loss, and a replica gets 2 s to catch up | Kept. Forwarding or voting on such a disk would undo a revocation or a write. |
 | A silent peer is down after 750 ms | Kept. Calls are hedged after 140 ms, and 250 ms contradicts the promise on stalls. |

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 // The router's tunnel ends on member 0. While that is drained, every sender chooses member 1.
@@ -23,13 +21,10 @@ func TestWireGuardSiteBehindMembers(t *testing.T) {
 	requireLosslessPings := func() {
 		t.Helper()
 		for _, sender := range senders {
-			// After its last request, ping waits for only two round trips. So the kernel also counts the replies.
+			// After its last request, ping waits for only two round trips, and reports a later reply as lost. So the kernel counts the replies.
 			expectedCount := sender.countEchoReplies() + 20
 			output := sender.requireScript("ping -n -c 20 -i 0.01 -M do -s 1392 10.1.0.1")
 			require.Regexp(t, `20 packets transmitted, \d+ received, [\d.]+% packet loss`, output, "errors or duplicates")
-			knownbug.ExpectFailure(t, "journal/bug-slow-hosts.md", knownbug.Nondeterministic, func(t require.TestingT) {
-				require.Contains(t, output, " 20 received, 0% packet loss")
-			})
 			for deadline := time.Now().Add(200 * time.Millisecond); sender.countEchoReplies() < expectedCount && time.Now().Before(deadline); {
 				time.Sleep(10 * time.Millisecond)
 			}
