@@ -184,6 +184,12 @@ func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *c
 		}
 		return route.Reason()
 	}
+	// A hedge of a working route replaces the planned second copy, and should be as independent.
+	var avoidedProviders link.ProviderSet
+	if packet.otherCopyProviders != 0 && packet.avoidedPoP == 0 && first.IsWorking() {
+		avoidedProviders = listProviders(first.Segments)
+	}
+	sharesProvider := func(route *copyRoute) bool { return listProviders(route.Segments)&avoidedProviders != 0 }
 	best := *first
 	for _, id := range packet.destination.PoPs {
 		egress, ok := w.evaluateEgress(packet, id)
@@ -199,9 +205,12 @@ func (w *worker) selectHedge(first *copyRoute, chosen *failover.Route, packet *c
 		if w.config.isPoPDrained(id) { // A drain must not wait for another route's hold-down.
 			egress.site = egress.site.Join(failover.NewGrade(health.HeldDown))
 		}
+		hasBest := false
 		for _, candidate := range [...]failover.Candidate{routes.Copies[0], routes.Copies[1], routes.Alternative} {
-			if route := egress.extendRoute(candidate); rankRoute(&route) > rankRoute(&best) {
-				best = route
+			route := egress.extendRoute(candidate)
+			rank, bestRank := rankRoute(&route), rankRoute(&best)
+			if rank > bestRank || rank == bestRank && hasBest && sharesProvider(&best) && !sharesProvider(&route) {
+				best, hasBest = route, true
 			}
 		}
 	}

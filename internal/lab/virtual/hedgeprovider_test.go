@@ -3,11 +3,6 @@ package virtual
 import (
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func TestTwoCopiesStayIndependentAfterTheirEgressHasRestartedTwice(t *testing.T) {
@@ -36,17 +31,19 @@ func (b *backbone) restartPoPTwice(index int) {
 }
 
 func TestHedgeToTheOtherPoPOfASiteAvoidsTheProviderOfTheFirstCopy(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 42, popCount: 3}, func(b *backbone) {
-		b.assignSitePoPs([][]int{{iad}, {lhr, sin}, {sin}})
-		b.network.applyFault("{action: set_paths, from: lhr, to: sin, down: true}")
-		time.Sleep(5 * time.Second)
-		flows := []*flow{b.startFlow(trading, iad, lhr)}
-		b.restartPoPTwice(lhr)
-		outcomes := observeFlows(flows, 3*time.Second, func() { b.network.applyFault("{action: set_paths, down: true, providers: a}") })
-		b.assertMaxGap(outcomes, recoveryLimit)
-		knownbug.ExpectFailure(b.t, "journal/bug-hedge-shared-a-provider.md", knownbug.Deterministic, func(t require.TestingT) {
-			assert.Empty(t, outcomes[0].lostAt)
+	for _, provider := range []string{"a", "b", "c", "d"} {
+		t.Run(provider, func(t *testing.T) {
+			t.Parallel()
+			runBackbone(t, backboneOptions{seed: 42, popCount: 3}, func(b *backbone) {
+				b.assignSitePoPs([][]int{{iad}, {lhr, sin}, {sin}})
+				b.network.applyFault("{action: set_paths, from: lhr, to: sin, down: true}")
+				time.Sleep(5 * time.Second)
+				flows := []*flow{b.startFlow(trading, iad, lhr)}
+				b.restartPoPTwice(lhr)
+				b.assertNoLoss(observeFlows(flows, 3*time.Second, func() {
+					b.network.applyFault("{action: set_paths, down: true, providers: " + provider + "}")
+				}))
+			})
 		})
-	})
+	}
 }
