@@ -118,7 +118,7 @@ func (a *Aggregate) SetRoutes(planned []route.Route, isBulk bool) *Routes {
 		a.removeFlows(func(f *flow) bool { return f.isMeasured && f.rateBps == 0 })
 	}
 	a.routes = &Routes{aggregate: a, planned: planned, states: make([]*routeState, len(planned)), isBulk: isBulk}
-	a.routes.isCapped = !isBulk && planned[0].LimitBps == planned[0].PlannedBps
+	a.routes.isCapped = !isBulk && planned[0].IsCapped()
 	a.routes.mayHaveSurplus = a.routes.isCapped || a.surplusCount > 0
 	for index, added := range planned {
 		var state *routeState

@@ -55,6 +55,9 @@ type Route struct {
 	LimitBps uint64
 }
 
+// IsCapped reports whether the first route of a latency class holds its demand to a fair share.
+func (r *Route) IsCapped() bool { return r.LimitBps == r.PlannedBps }
+
 // Find returns the entry for egress and class, or nil. It does not allocate.
 func (t *Table) Find(egress wire.PoPID, class wire.ClassID) *Entry {
 	index, found := slices.BinarySearchFunc(t.Entries, newEntryKey(egress, class),

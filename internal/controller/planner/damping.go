@@ -53,6 +53,10 @@ func (l *leader) affectsTraffic(before, after *route.Table) bool {
 			exceedsLimits(entry, previous, tolerance) || exceedsLimits(previous, entry, tolerance) {
 			return true
 		}
+		// The planned rate of a capped demand is less than it offers, so it can be within both limits.
+		if !l.isBulk(entry.Class) && entry.Routes[0].IsCapped() && !previous.Routes[0].IsCapped() {
+			return true
+		}
 	}
 	return false
 }

@@ -40,6 +40,7 @@ func TestOnlyChangesThatAffectTrafficNeedAnEpochAtOnce(t *testing.T) {
 	}{
 		"idle route moves":      {func(r []route.Route) { r[idle].Segments = detour }, false},
 		"voice grows":           {func(r []route.Route) { r[voice].PlannedBps = 2e6 }, false},
+		"voice gets a cap":      {func(r []route.Route) { r[voice].PlannedBps, r[voice].LimitBps = 5e6, 5e6 }, true},
 		"bulk limit falls 1%":   {func(r []route.Route) { r[bulk].PlannedBps, r[bulk].LimitBps = 9.9e6, 9.9e6 }, false},
 		"bulk limit falls 5%":   {func(r []route.Route) { r[bulk].PlannedBps, r[bulk].LimitBps = 9.5e6, 9.5e6 }, true},
 		"bulk limit rises 5%":   {func(r []route.Route) { r[bulk].PlannedBps, r[bulk].LimitBps = 10.5e6, 10.5e6 }, true},

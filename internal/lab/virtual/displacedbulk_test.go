@@ -92,3 +92,17 @@ func TestMarkedFloodsOfTwoTenantsDisplaceNoBulk(t *testing.T) {
 		assert.Greater(b.t, measureDeliveredMbps(bulk), 3.5)
 	})
 }
+
+// The flood keeps its only route, and its cap is between that route's earlier planned rate and limit.
+func TestGrowingFloodOnOneRouteIsCappedAtOnce(t *testing.T) {
+	t.Parallel()
+	options := backboneOptions{popCount: 2, pathMbps: 10, portMbps: 100, initialFaults: []string{"{action: set_paths, down: true, providers: [b, c, d]}"}}
+	runBackbone(t, options, func(b *backbone) {
+		bulk := b.startFlows(trafficKind{backup.dscp, 2 * backup.interval, 1250}, 4, iad, lhr)
+		b.startFlows(markedTransfer, 4, iad, lhr)
+		time.Sleep(2 * time.Second)
+		b.startFlows(markedTransfer, 60, iad, lhr)
+		time.Sleep(3 * time.Second)
+		assert.Greater(b.t, measureDeliveredMbps(bulk), 1.75)
+	})
+}
