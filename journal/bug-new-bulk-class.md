@@ -19,3 +19,6 @@ covered only classes that already had routes, and only changes of policies.
 **Cost.** Such a revision reaches the PoPs up to 0.5 s later.
 
 **Test.** `TestNewBulkClassOrClassRateLosesNothing` lost 50 to 100 packets of a flow of 6 Mbit/s.
+
+**One later loss.** The tester's script lost packets in 1 of 8 runs with the fix, and that run's log was not kept. 24 further runs on a busy host lost none after the change. The probable cause is a [stalled host](bug-slow-hosts.md):
+with the class created beforehand, pausing only the sender for 120 ms lost 13 packets to `rate_limit`, and for 40 ms none.

@@ -12,4 +12,8 @@ Giving every flow the fair level instead was rejected: many flows of one tenant 
 
 **Cost.** The bursts of a tenant can add up to 20 ms of queue for a latency class, and 35 ms for bulk, on a full route. A larger burst is still cut.
 
+The update that runs every 250 ms takes longer. With the 100,000 flows of `bench/forwarding`, on a busy host, the aggregates take about 4.2 ms of CPU time instead of 1.6. That includes the fixes for
+[short](bug-short-flow-demand.md) and [unequal](bug-unequal-flow-sizes.md) flows. The [usage totals](bug-usage-counts.md) take about 3.8 ms instead of 2.7. On a PoP with one core, packets wait meanwhile,
+which matches the rise of the voice p99 at 90% load from 2.4 to 4.5 ms on an idle host.
+
 **Test.** `TestOverloadOfOneTenantSparesTheBurstsOfAnother`.
