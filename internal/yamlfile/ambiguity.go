@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
+	"sync"
 	"unicode"
 
 	"go.yaml.in/yaml/v3"
@@ -39,19 +40,39 @@ func rejectLocalTags(fileName string, text []byte, roots []*yaml.Node) error {
 			linesByNumber[index+1] = []rune(line + "\n")
 		}
 	}
-	var checkNodes func([]*yaml.Node) error
-	checkNodes = func(nodes []*yaml.Node) error {
-		for _, node := range nodes {
-			if line := linesByNumber[node.Line]; node.Column < len(line) && line[node.Column-1] == '!' && line[node.Column] != '!' {
-				return fmt.Errorf(`%s:%d: "!" starts a YAML tag and does not negate; remove it, or quote the value if it is text`, fileName, node.Line)
-			}
-			if err := checkNodes(node.Content); err != nil {
-				return err
-			}
-		}
-		return nil
+	if node := findNode(roots, func(node *yaml.Node) bool {
+		line := linesByNumber[node.Line]
+		return node.Column < len(line) && line[node.Column-1] == '!' && line[node.Column] != '!'
+	}); node != nil {
+		return fmt.Errorf(`%s:%d: "!" starts a YAML tag and does not negate; remove it, or quote the value if it is text`, fileName, node.Line)
 	}
-	return checkNodes(roots)
+	return nil
+}
+
+// rejectMultilineScalars finds a line that is indented too far. YAML appends it to the unquoted value before it,
+// so the items 22 and 443 become the range "22 - 443".
+func rejectMultilineScalars(fileName string, text []byte, roots []*yaml.Node) error {
+	getLines := sync.OnceValue(func() []string { return lineBreak.Split(string(text), -1) })
+	if node := findNode(roots, func(node *yaml.Node) bool {
+		return node.Kind == yaml.ScalarNode && node.Style&^yaml.TaggedStyle == 0 && strings.ContainsFunc(node.Value, unicode.IsSpace) &&
+			!strings.Contains(getLines()[node.Line-1], node.Value)
+	}); node != nil {
+		return fmt.Errorf("%s:%d: the value continues on a later line; correct the indentation of that line, or quote the value", fileName, node.Line)
+	}
+	return nil
+}
+
+// findNode returns the first of nodes or their descendants that satisfies predicate, or nil.
+func findNode(nodes []*yaml.Node, predicate func(*yaml.Node) bool) *yaml.Node {
+	for _, node := range nodes {
+		if predicate(node) {
+			return node
+		}
+		if found := findNode(node.Content, predicate); found != nil {
+			return found
+		}
+	}
+	return nil
 }
 
 // IsUnprintable reports whether character is a control or format character, or is unassigned.

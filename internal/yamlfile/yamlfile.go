@@ -3,6 +3,7 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -120,7 +121,7 @@ func ParseNodes(fileName string, data []byte) ([]*yaml.Node, error) {
 		var document yaml.Node
 		err := decoder.Decode(&document)
 		if errors.Is(err, io.EOF) {
-			return roots, rejectLocalTags(fileName, text, roots)
+			return roots, cmp.Or(rejectLocalTags(fileName, text, roots), rejectMultilineScalars(fileName, text, roots))
 		}
 		if err != nil {
 			line, cause := splitLibraryError(err)
