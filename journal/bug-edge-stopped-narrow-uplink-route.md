@@ -19,3 +19,10 @@
 
 - The operator has put the uplink in a group. A rule suppresses one group only, and a firewall may depend on the operator's.
 - Between a boot and the edge's start, the host's own packets follow such a route. No LAN is known then, and refusing them would make a host with a broken edge unreachable.
+
+Each of these attempts closed its case, and was undone:
+
+| Failed attempt | Result |
+| --- | --- |
+| The rules suppress the operator's group instead of the default one | An uplink in the default group, as every recreated one is, leaked: `TestNarrowRouteOfUplinkWhileEdgeIsStopped` failed. |
+| No rule for the host's own packets before a LAN is known | The host could not answer on its LAN: `TestHostAnswersOnItsLANAfterBootWithoutEdge` failed. |

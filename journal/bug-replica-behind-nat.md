@@ -15,7 +15,6 @@ A second model checked this. The arguments and the host are the same whichever l
 **Failed attempt.** Ports with the same wildcard address shared a socket, and `init` succeeded. An independent model tester put three such replicas behind one-to-one NATs, and the outage of either
 provider then ended their majority. The change was undone.
 
-**Also open.** With one UDP port per provider, the outage of the default route's provider did the same, because a wildcard socket dials from that route's address. With the private addresses in `listen`,
-writes survived both outages. No Go test shows this case.
+With one UDP port per provider, [the default route](bug-replica-behind-nat-needs-default-route.md) still matters.
 
 **Test.** `TestReplicaBehindNATNeedsOneUDPPortPerProvider`.

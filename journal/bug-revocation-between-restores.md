@@ -13,7 +13,12 @@ has no key, so it is acknowledged once a PoP has the record. A restore revokes t
 
 **Cost.** After a restore, each revocation or deletion sends the list to every PoP: up to 18 KB.
 
-**Open.** The list keeps the latest 1,024 names (`TestRevocationOfADroppedNodeSurvivesManyOthers`). Without a limit, it would delay every later revocation. Revoking all dropped nodes at
-the limit would cut off valid ones.
+**Open.** The list keeps the latest 1,024 names (`TestRevocationOfADroppedNodeSurvivesManyOthers`).
+A list of bounded size is the same for some two sets of revoked names, so it must revive a key or revoke a valid one.
+
+| Failed attempt | Result after five deletions of 9,000 sites |
+| --- | --- |
+| No limit | The key stayed revoked. The list had 765 KB, which each revocation sends to every PoP, and the fifth deletion blocked the state machine for 7.5 s instead of 0.4 s. |
+| An evicted name counts for all dropped nodes | The key stayed revoked, and a valid router lost its own. |
 
 **Tests.** `TestRevocationOfADroppedNodeSurvivesLaterRestores` and `TestRevocationByNameLeavesALaterKeyValid`.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func formatKeyEnrollment(site string, keyNumber int) string {
@@ -60,15 +61,28 @@ func TestRouterStaysRevokedInARestoreOfTheSameGeneration(t *testing.T) {
 }
 
 func TestRouterStaysRevokedBeyondTheLimitOfEnrollments(t *testing.T) {
+	for _, site := range []string{"acme-1", "acme-2"} { // Under the second name, only the key identifies the router.
+		c, _, newer := dropRouters(t)
+		for index := range maxKeyEnrollments {
+			c.mustApply(formatKeyEnrollment(site, 10+index))
+		}
+		c.mustApply(formatKeyEnrollment(site, 1))
+		c.mustApply(formatSiteRevocation(site))
+		require.Len(t, c.machine.State().keyEnrollments.Entries, maxKeyEnrollments)
+		c.restoreBackups(newer)
+		require.Nil(t, c.findSite("acme-1").Identity)
+	}
+}
+
+func TestValidRouterKeepsItsKeyBeyondTheLimitOfEnrollments(t *testing.T) {
 	c, _, newer := dropRouters(t)
-	for index := range maxKeyEnrollments {
+	for index := range maxKeyEnrollments + 1 {
 		c.mustApply(formatKeyEnrollment("acme-1", 10+index))
 	}
-	c.mustApply(formatKeyEnrollment("acme-1", 1))
-	c.mustApply(formatSiteRevocation("acme-1"))
-	require.Len(t, c.machine.State().keyEnrollments.Entries, maxKeyEnrollments)
 	c.restoreBackups(newer)
-	require.Nil(t, c.findSite("acme-1").Identity)
+	knownbug.ExpectFailure(t, "journal/bug-restore-revokes-routers-beyond-key-limit.md", knownbug.Deterministic, func(t require.TestingT) {
+		require.NotNil(t, c.findSite("acme-2").Identity)
+	})
 }
 
 func TestRouterStaysRevokedIfAPoPHasDroppedTheEnrollments(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
 	vasterlinev1 "vasterline.dev/vasterline/api/vasterline/v1"
 	"vasterline.dev/vasterline/internal/controller/planner/plannertest"
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func TestTraceFollowsASiteThatStillUsesItsFormerPoP(t *testing.T) {
@@ -47,7 +48,8 @@ func TestTraceFollowsASiteThatStillUsesItsFormerPoP(t *testing.T) {
 	})
 }
 
-func TestTraceOfASiteOnItsAssignedPoPAwaitsNoFormerPoP(t *testing.T) {
+// traceWithFailedFormerPoPs returns the duration and warnings of a trace whose assigned PoP answers at once with role.
+func traceWithFailedFormerPoPs(t *testing.T, role controlv1.TraceResult_IngressRole) (duration time.Duration, warnings []string) {
 	runOnChain(t, func(t *testing.T, model *plannertest.Model, s service) {
 		site := &vasterlinev1.Site{Name: "boston", Id: 9, Pops: []string{"p0"}}
 		model.EditReport = func(report *controlv1.Report) bool {
@@ -60,12 +62,24 @@ func TestTraceOfASiteOnItsAssignedPoPAwaitsNoFormerPoP(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return &controlv1.TraceResult{IngressRole: controlv1.TraceResult_ACTIVE, Response: &vasterlinev1.TraceResponse{}}, nil
+			return &controlv1.TraceResult{IngressRole: role, Response: &vasterlinev1.TraceResponse{}}, nil
 		}
 		start := time.Now()
 		response, err := s.traceAtIngress(t.Context(), site, model.Planner.GetSnapshot().PoPs[:1], &vasterlinev1.TraceRequest{})
 		require.NoError(t, err)
-		assert.Zero(t, time.Since(start))
-		assert.Empty(t, response.Warnings)
+		duration, warnings = time.Since(start), response.Warnings
 	})
+	return duration, warnings
+}
+
+func TestTraceOfASiteOnItsAssignedPoPAwaitsNoFormerPoP(t *testing.T) {
+	duration, warnings := traceWithFailedFormerPoPs(t, controlv1.TraceResult_ACTIVE)
+	assert.Zero(t, duration)
+	assert.Empty(t, warnings)
+}
+
+func TestTraceOfAnIdleSiteAwaitsNoFormerPoP(t *testing.T) {
+	duration, _ := traceWithFailedFormerPoPs(t, controlv1.TraceResult_IDLE)
+	assert.LessOrEqual(t, duration, traceTimeout)
+	knownbug.ExpectFailure(t, "journal/bug-trace-waits-for-former-pop.md", knownbug.Deterministic, func(t require.TestingT) { assert.Zero(t, duration) })
 }
