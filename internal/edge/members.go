@@ -24,6 +24,9 @@ func (r *receiver) connectMembers(endpoint *vasterlinev1.PopEndpoint, previous [
 			previous = slices.Delete(previous, index, index+1)
 		} else {
 			group.ForgetMember(listed.Index)
+			if active := r.node.active.Load(); active != nil { // An unused socket may be bound to a deleted interface.
+				assigned.socketNumbers = active.socketNumbers
+			}
 			for index, configured := range r.node.options.Uplinks {
 				uplink := wire.Uplink{Index: uint8(index), IsMetered: configured.IsMetered, HasSiblings: len(r.node.options.Uplinks) > 1}
 				assigned.peers.AddPeer(r.node.mesh.NewUplinkPeer(listed.PublicKey, uplink, mesh.RoleUplink, assigned))

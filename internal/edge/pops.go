@@ -61,6 +61,8 @@ type popLink struct {
 	needsMeteredUplink bool
 	// socketNumbers says which socket of each uplink the link uses.
 	socketNumbers [wire.MaxUplinks]int
+	// confirmedSockets holds the socket of each uplink on which the link last worked, until that is rebound.
+	confirmedSockets [wire.MaxUplinks]socketSet
 }
 
 // getPeer returns the peer on the best uplink.

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"math/bits"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,6 +26,17 @@ type Uplink struct {
 
 // socketsPerUplink gives a site with two PoPs of two members a socket for each link.
 const socketsPerUplink = 4
+
+// socketSet has a bit for each socket number of one uplink.
+type socketSet uint8
+
+// findFirstAbsent returns -1 if s has all sockets.
+func (s socketSet) findFirstAbsent() int {
+	if number := bits.TrailingZeros8(^uint8(s)); number < socketsPerUplink {
+		return number
+	}
+	return -1
+}
 
 // listSockets adds spare sockets for each uplink, so that one link can change its port while the others keep theirs.
 func (o *Options) listSockets() []Uplink {

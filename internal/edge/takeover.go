@@ -203,5 +203,11 @@ func (r *receiver) sendStatus(recipient *popLink) {
 	}
 	path, _ := recipient.getPeer().MeasureSelectedPath()
 	recipient.statusRetryAt = r.Now() + path.RoundTrip + statusRetryInterval
-	r.SendControl(recipient.getPeer(), wire.RecordStatus, recipient.sentStatus.Append(nil))
+	peers := recipient.peers.ListPeers()
+	if recipient.workingUplinks != 0 { // Otherwise any uplink may still work outbound.
+		peers = peers[:1]
+	}
+	for _, peer := range peers {
+		r.SendControl(peer, wire.RecordStatus, recipient.sentStatus.Append(nil))
+	}
 }

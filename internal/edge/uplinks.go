@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
 	"vasterline.dev/vasterline/internal/health"
@@ -26,7 +25,13 @@ type portTimer struct{ dueAt, interval time.Duration }
 func (r *receiver) handleUplinkChange(changed *popLink) {
 	changed.peers.RankPeers()
 	previous := changed.workingUplinks
-	if changed.workingUplinks = changed.peers.GetWorkingUplinks(); len(r.node.options.Uplinks) == 1 {
+	changed.workingUplinks = changed.peers.GetWorkingUplinks()
+	for index, number := range changed.socketNumbers {
+		if changed.workingUplinks.Contains(uint8(index)) {
+			changed.confirmedSockets[index] = 1 << number
+		}
+	}
+	if len(r.node.options.Uplinks) == 1 {
 		return
 	}
 	failed := previous &^ changed.workingUplinks
@@ -38,7 +43,9 @@ func (r *receiver) handleUplinkChange(changed *popLink) {
 	if failed == 0 {
 		return
 	}
-	changed.pendingReportCount = reportRepeatCount
+	if changed.pendingReportCount = reportRepeatCount; changed.workingUplinks == 0 {
+		r.sendStatus(changed)
+	}
 	r.sendPendingReport(changed)
 	for _, other := range r.pops {
 		other.peers.CheckUplinks(failed)
@@ -88,18 +95,21 @@ func (r *receiver) changePort(uplinkIndex uint8) {
 	if !ok || !r.node.options.ChangesPorts {
 		return
 	}
-	var isInUse [socketsPerUplink]bool
+	var working, confirmed socketSet
 	for _, current := range r.pops {
-		if current.workingUplinks.Contains(uplinkIndex) {
-			isInUse[current.socketNumbers[uplinkIndex]] = true
+		if confirmed |= current.confirmedSockets[uplinkIndex]; current.workingUplinks.Contains(uplinkIndex) {
+			working |= 1 << current.socketNumbers[uplinkIndex]
 		}
 	}
-	number := slices.Index(isInUse[:], false)
-	if number > 0 && r.node.options.Uplinks[uplinkIndex].Address.Port() != 0 {
-		return
-	}
-	if number >= 0 && conn.Rebind(r.node.getSocketIndex(uplinkIndex, number)) != nil {
-		return // The status shows the error.
+	// A PoP that hears nothing keeps sending to the confirmed socket, and that direction may work.
+	number, hasFixedPort := confirmed.findFirstAbsent(), r.node.options.Uplinks[uplinkIndex].Address.Port() != 0
+	if hasFixedPort || number < 0 || r.rebindSocket(conn, uplinkIndex, number) != nil {
+		if number = working.findFirstAbsent(); number > 0 && hasFixedPort {
+			return
+		}
+		if number >= 0 && r.rebindSocket(conn, uplinkIndex, number) != nil {
+			return // The status shows the error.
+		}
 	}
 	for _, current := range r.pops {
 		if current.workingUplinks.Contains(uplinkIndex) {
@@ -112,6 +122,13 @@ func (r *receiver) changePort(uplinkIndex uint8) {
 		current.socketNumbers[uplinkIndex] = next
 		r.configurePeers(current)
 	}
+}
+
+func (r *receiver) rebindSocket(conn udpio.Rebinder, uplinkIndex uint8, socketNumber int) error {
+	for _, current := range r.pops {
+		current.confirmedSockets[uplinkIndex] &^= 1 << socketNumber
+	}
+	return conn.Rebind(r.node.getSocketIndex(uplinkIndex, socketNumber))
 }
 
 func (n *Node) getSocketIndex(uplinkIndex uint8, socketNumber int) int {

@@ -47,6 +47,9 @@ func (w *Worker) SendOnUplinks(uplinks *UplinkSet, treatment wire.Treatment, pac
 	if first.uplink.HasSiblings && treatment&(wire.TreatmentExpedited|wire.TreatmentDuplicated) == 0 {
 		first, second = uplinks.selectBulkPeer(w.now, ranking, packet.Data), nil
 	}
+	if first.uplink.HasSiblings && !isWorking(first) {
+		w.sendOneWayCopies(uplinks, first, treatment, &packet)
+	}
 	selection := first.Selection()
 	isOverdue := selection.IsAckOverdue() || selection.IsUnresponsive()
 	if second == nil || !isOverdue && (treatment&wire.TreatmentDuplicated == 0 || second.uplink.IsMetered) {

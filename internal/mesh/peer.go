@@ -105,6 +105,10 @@ type Peer struct {
 	markDetector  markDetector
 	// sendKbps is the declared rate of an access line towards the peer, and receiveKbps that from it. 0 is unknown.
 	sendKbps, receiveKbps atomic.Uint32
+	// uplinks is nil for RoleNeighbor.
+	uplinks atomic.Pointer[UplinkSet]
+	// Until oneWayUntil, a link that is down counts as one that only receives.
+	oneWayUntil atomic.Int64
 }
 
 // Configure replaces the paths to the peer. Paths that remain keep their measurements.

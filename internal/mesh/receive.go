@@ -231,6 +231,9 @@ func (w *Worker) finishRun(run *receiveRun) {
 	pollAt := peer.recordRun(w.now, run)
 	peer.mutex.Unlock()
 	w.schedulePoll(peer, pollAt)
+	if peer.uplink.HasSiblings && !isWorking(peer) {
+		w.recordOneWayReception(peer, run.reception.Header.AckRequest)
+	}
 	run.reception, run.ackedProviders = link.Reception{}, 0
 }
 

@@ -46,6 +46,7 @@ func (s *UplinkSet) ListBulkPeers() []*Peer { return s.ranking.Load().bulkPeers 
 func (s *UplinkSet) AddPeer(peer *Peer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	peer.uplinks.Store(s)
 	s.ranking.Store(rankUplinks(append(slices.Clone(s.ListPeers()), peer), s.busy))
 }
 
@@ -62,6 +63,11 @@ func (s *UplinkSet) RankPeers() {
 	peers := s.ListPeers()
 	if len(peers) < 2 {
 		return
+	}
+	for _, peer := range peers {
+		if isWorking(peer) {
+			peer.oneWayUntil.Store(0)
+		}
 	}
 	now := peers[0].node.Now()
 	s.mutex.Lock()

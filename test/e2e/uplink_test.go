@@ -18,11 +18,15 @@ const bothUplinksCarryBulk = `west +isp1 .*bulk .*\nwest +isp2 .*bulk `
 // addISP connects the new interface ispN of edge to the underlay through a new router, whose interface lan faces edge.
 func (c *cluster) addISP(edge host, number int) host {
 	router := c.addUnderlayHost(fmt.Sprint("isp", number))
-	router.addLink("lan up", edge)
-	router.requireScript("ip address add 192.168.%d.1/24 dev lan; echo 1 > /proc/sys/net/ipv4/ip_forward", number)
+	router.connectUplink(edge, number)
+	return router
+}
+
+func (h host) connectUplink(edge host, number int) {
+	h.addLink("lan up", edge)
+	h.requireScript("ip address add 192.168.%d.1/24 dev lan; echo 1 > /proc/sys/net/ipv4/ip_forward", number)
 	edge.requireScript(`echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter; ip link set wan name isp%[1]d up
 		ip address add 192.168.%[1]d.2/24 dev isp%[1]d; ip route add default via 192.168.%[1]d.1 metric %[1]d`, number)
-	return router
 }
 
 // startEdgeWithUplinks starts red-1 on a host whose interfaces isp1 and isp2 do not exist yet.
@@ -104,4 +108,34 @@ func TestOneLinkChangesItsPortWithoutLossOnOthers(t *testing.T) {
 	stream := startEchoStream(edge, remote, "10.2.0.1")
 	c.waitForEdgeStatus(edge, `north +default +healthy +calls`)
 	stream.requireNoLoss(func() { c.waitForEdgeStatus(edge, `west +default +(recovering|healthy)`) })
+}
+
+func TestEdgeThatCannotSendStillReceivesAfterAPortChange(t *testing.T) {
+	c := startCluster(t, "nft")
+	edge, remote := c.startEdge("red-1"), c.startEdge("red-2")
+	remote.waitUntilReachable("10.1.0.1")
+	c.waitForEdgeStatus(edge, `west +default +healthy +calls.*\nnorth +default +healthy`)
+	edge.requireScript(`nft 'table ip firewall { set ports { type inet_service; flags dynamic; }
+		chain out { type filter hook output priority 0; udp dport 7401 add @ports { udp sport } drop; }; }'`)
+	edge.waitUntil("nft list set firewall ports | grep -q 'elements.*,'")
+	edge.requireScript(`nft 'table ip received { chain in { type filter hook input priority 0; icmp type echo-request counter; }; }'`)
+	_, _ = remote.runScript("ping -q -i 0.05 -c 20 -W 1 10.1.0.1") // No reply can arrive.
+	assert.Regexp(t, `packets [1-9]`, edge.requireScript("nft list table received"))
+}
+
+func TestNewLinkWorksAtOnceAfterItsUplinkWasRecreated(t *testing.T) {
+	c := startCluster(t, "nft", "ss")
+	edge := c.startEdgeWithUplinks()
+	router := c.addISP(edge, 1)
+	router.requireScript(masqueradeRule)
+	c.waitForEdgeStatus(edge, `(?s)(isp1 +healthy.*){2}`)
+	edge.requireScript("ip link delete isp1")
+	router.connectUplink(edge, 1)
+	edge.waitUntil("ss -uan | grep -q %isp1:")
+	c.waitForEdgeStatus(edge, `(?s)(isp1 +(recovering|healthy).*){2}`)
+	const listSockets = "ss -uan | grep -o '%%isp1:[0-9]*' | sort"
+	expected := edge.requireScript(listSockets)
+	c.requireCLI("site move red-1 east north")
+	c.waitForEdgeStatus(edge, `east +isp1 +healthy`)
+	assert.Equal(t, expected, edge.requireScript(listSockets), "the new link needed a change of port")
 }
