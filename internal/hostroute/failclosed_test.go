@@ -348,3 +348,32 @@ func TestHostWithoutIPv6IsCompleteWithManyIPv6Ranges(t *testing.T) {
 	require.NoError(t, h.Reconcile())
 	require.NoError(t, h.Erase())
 }
+
+// DNAT and masquerading, as for containers, change the destination before the lookup.
+func TestDecryptedPacketReachesLANOutsideTenantPrefixes(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16 fd00:1::/48"), startNetwork, addDevice, "ip address add fd99::1/64 dev guest nodad; ip route add 169.254.0.0/16 dev wan")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{
+		"172.16.5.9" + fromOverlay: "guest", "fd99::9 from fd00:1::5 iif " + device: "guest",
+		"192.168.1.9" + fromOverlay: unreachable, "169.254.0.9" + fromOverlay: unreachable,
+	})
+	h.requireScript("ip route add 172.16.5.128/25 via 192.168.1.1")
+	h.assertLookups(map[string]string{"172.16.5.200" + fromOverlay: unreachable, "172.16.5.200" + fromLAN: "wan"})
+	h.requireScript("ip link delete guest")
+	h.assertLookups(map[string]string{"172.16.5.9" + fromOverlay: unreachable})
+}
+
+func TestWithdrawnPrefixYieldsOnlyToConnectedSubnet(t *testing.T) {
+	for _, remotePrefixes := range []string{"10.1.0.0/16", "172.16.0.0/12", "0.0.0.0/0"} {
+		config := newConfig(remotePrefixes + " 172.16.5.128/25")
+		config.KnownPrefixes = parsePrefixes("172.16.5.0/25 172.16.5.0/26 172.16.5.192/26 10.7.0.0/16")
+		h := newTestHost(t, config, startNetwork, addDevice, "ip route add 10.0.0.0/8 via 10.2.0.2")
+		h.requireStablePass()
+		h.assertLookups(map[string]string{
+			"172.16.5.9": "guest", "172.16.5.9 from 192.168.1.1 iif wan": "guest", "172.16.5.99" + fromLAN: "guest",
+			"172.16.5.200" + fromLAN: device, "10.7.0.1" + fromLAN: device,
+		})
+		h.requireScript("ip link delete guest")
+		h.assertLookups(map[string]string{"172.16.5.9": unreachable, "172.16.5.9" + fromLAN: unreachable})
+	}
+}
