@@ -112,7 +112,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 	if len(publicKey) == 0 {
 		return "", fmt.Errorf("pop %q has no WireGuard key; join it again with \"pop join\"", pop.Name)
 	}
-	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, formatUnreachableRoutes(site, routes), wireguard.MTU,
+	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, formatLoopRules(site, routes)+formatSourceHook(site), wireguard.MTU,
 		base64.StdEncoding.EncodeToString(publicKey), member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 
@@ -157,9 +157,28 @@ func excludeAddress(routes []string, address netip.Addr) (remaining []string) {
 	return remaining
 }
 
-// formatUnreachableRoutes returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
+// formatPrefixRules accepts a longer route than own, such as that of a nested site, and any route outside the tunnel's
+// interface group. It refuses the rest of own. An unreachable route would hide a wider route to the LAN.
+func formatPrefixRules(own netip.Prefix) string {
+	command := "ip -6 rule"
+	if own.Addr().Is4() {
+		command = "ip rule"
+	}
+	up, down := "ip link set %i group 7399", ""
+	for index, action := range [...]string{
+		fmt.Sprint("lookup main suppress_prefixlength ", own.Bits()), "lookup main suppress_prefixlength 0 suppress_ifgroup 7399", "unreachable",
+	} {
+		selector := fmt.Sprint("priority ", 32700+index, " to ", own)
+		up += fmt.Sprintf(" && %s add %s %s", command, selector, action)
+		down = fmt.Sprintf("%s delete %s || true; %s", command, selector, down)
+	}
+	// The rules may be left from an unclean stop.
+	return fmt.Sprintf("PostUp = %s || true\nPostDown = %s\n", up, strings.TrimSuffix(down, "; "))
+}
+
+// formatLoopRules returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
 // routes covers them. A packet for an unused address of the site would otherwise return to the PoP that delivered it.
-func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
+func formatLoopRules(site *vasterlinev1.Site, routes []string) string {
 	var lines strings.Builder
 	for _, text := range slices.Concat(site.Prefixes, site.BackupPrefixes) {
 		own, _ := netip.ParsePrefix(text) // The controller has validated every prefix.
@@ -167,9 +186,27 @@ func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
 			cover, _ := netip.ParsePrefix(route)
 			return cover.Bits() < own.Bits() && cover.Overlaps(own)
 		}) {
-			// The router's own route to the prefix has a lower metric.
-			fmt.Fprintf(&lines, "PostUp = ip route replace unreachable %[1]s metric 65535\nPostDown = ip route delete unreachable %[1]s metric 65535\n", own)
+			lines.WriteString(formatPrefixRules(own))
 		}
 	}
 	return lines.String()
+}
+
+// sourceHookFormat gives the tunnel's IPv4 routes its own address as their source, or else the router's first in the site.
+// The kernel removes such a route with that address, so the original stays behind it.
+const sourceHookFormat = "PostUp = { ip -4 -o address show dev %%i; for prefix in %s; do ip -o address show to $prefix scope global; done; } | " +
+	"{ read _ _ _ address _ && ip -4 route show table all type unicast dev %%i | " +
+	"while read route; do ip route prepend $route dev %%i src ${address%%/*}; done; } || true\n"
+
+// formatSourceHook returns a wg-quick line without which Linux sends from the first IPv4 address of any interface.
+// The PoP drops that as spoofed, and with it the ICMP errors of path MTU discovery.
+func formatSourceHook(site *vasterlinev1.Site) string {
+	prefixes := slices.DeleteFunc(slices.Clone(site.Prefixes), func(text string) bool {
+		own, _ := netip.ParsePrefix(text) // The controller has validated every prefix.
+		return !own.Addr().Is4() || own.Bits() == 0
+	})
+	if len(prefixes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(sourceHookFormat, strings.Join(prefixes, " "))
 }
