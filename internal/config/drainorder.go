@@ -14,6 +14,8 @@ type drainKey struct {
 type drainState struct {
 	isDrained bool
 	order     *uint32
+	// isRemoved is set for a revoked member 0, which cannot be deleted and so stays drained.
+	isRemoved bool
 }
 
 // listDrainStates returns nil if pop is nil.
@@ -21,12 +23,12 @@ func listDrainStates(pop *vasterlinev1.Pop) map[drainKey]drainState {
 	if pop == nil {
 		return nil
 	}
-	states := map[drainKey]drainState{{}: {pop.Drained, &pop.DrainOrder}}
+	states := map[drainKey]drainState{{}: {isDrained: pop.Drained, order: &pop.DrainOrder}}
 	for _, port := range pop.Ports {
-		states[drainKey{provider: port.Provider}] = drainState{port.Drained, &port.DrainOrder}
+		states[drainKey{provider: port.Provider}] = drainState{isDrained: port.Drained, order: &port.DrainOrder}
 	}
 	for _, member := range pop.Members {
-		states[drainKey{member: member.Index, isMember: true}] = drainState{member.Drained, &member.DrainOrder}
+		states[drainKey{member: member.Index, isMember: true}] = drainState{member.Drained, &member.DrainOrder, member.Index == 0 && pop.Identity == nil}
 	}
 	return states
 }
@@ -38,7 +40,7 @@ func (s *State) getNextDrainOrder() (next uint32) {
 	}
 	for object := range s.Objects(vasterlinev1.KindPop) {
 		for _, state := range listDrainStates(object.GetPop()) {
-			if state.isDrained {
+			if state.isDrained && !state.isRemoved {
 				next = max(next, *state.order+1)
 			}
 		}
@@ -54,7 +56,7 @@ func (t *transaction) assignDrainOrders() {
 		previous := listDrainStates(t.base.findByKey(key).GetPop())
 		for part, state := range listDrainStates(t.next.findByKey(key).GetPop()) {
 			switch {
-			case !state.isDrained:
+			case !state.isDrained || state.isRemoved:
 				*state.order = 0
 			case previous[part].isDrained:
 				*state.order = *previous[part].order

@@ -36,3 +36,18 @@ func TestOverlappingDrainsGetAnOrder(t *testing.T) {
 	setDrained(`pop: "iad"`, true)
 	assert.Equal(t, []uint32{0, 0, 2}, getOrders(), "an outdated PoP would refuse the field")
 }
+
+func TestRemovedFirstMemberOverlapsNoDrain(t *testing.T) {
+	c := newTestClient(t)
+	c.reportSoftware(vasterlinev1.KindPop, feature.DescribePoP())
+	c.mustApply(putWithMember)
+	c.enrollNode("pop", "iad/0", 1)
+	c.enrollNode("pop", "iad/1", 2)
+	c.mustApply(`operations {set_drained {pop: "iad" drained: true}}`)
+	c.mustApply(`operations {set_drained {pop: "iad/0" drained: true}}`)
+	c.mustApply(`operations {set_drained {pop: "iad"}} operations {set_identity {object {kind: "pop" name: "iad/0"}}}`)
+	c.mustApply(`operations {set_drained {pop: "lhr" drained: true}}`)
+	for object := range c.machine.State().Objects(vasterlinev1.KindPop) {
+		assert.NotContains(t, object.String(), "drain_order")
+	}
+}
