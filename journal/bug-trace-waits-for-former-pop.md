@@ -1,6 +1,6 @@
 # The trace of an idle site waits for a former PoP
 
-**Open.** Found by an independent model tester of [the trace during a site move](bug-trace-during-site-move.md), which caused it.
+**Open.** Found by the model that fixed [the trace during a site move](bug-trace-during-site-move.md), as the cost of that fix.
 
 **Symptom.** A site was just moved, sends nothing, and its former PoP has just failed. `trace` takes up to 3 s. Its answer is right, with a warning that names that PoP.
 
