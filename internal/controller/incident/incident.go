@@ -47,6 +47,8 @@ type trackedImpact struct {
 	// routePriority is that of the class of Route.
 	routePriority             uint32
 	observedAt, unreachableAt time.Time
+	// isUnreachable is from the last updateState.
+	isUnreachable bool
 }
 
 func newOpenIncident(header *vasterlinev1.Incident) *openIncident {
@@ -61,6 +63,12 @@ func decodeIncident(record *historyv1.Record, observedAt time.Time) *openInciden
 	for index, siteID := range record.SiteIds {
 		impact := &trackedImpact{SiteImpact: decodeImpact(record, index), siteID: siteID, tenantID: record.TenantIds[index], observedAt: observedAt}
 		decoded.impacts[siteID], impact.isDirect = impact, impact.UnreachableSeconds > 0 || impact.MovedToPop != ""
+	}
+	// A record is seldom rewritten while its sites stay down.
+	uncountedTime := max(observedAt.Sub(time.UnixMilli(record.ObservationTimeMs)), 0)
+	for _, siteID := range record.UnreachableSiteIds {
+		decoded.impacts[siteID].UnreachableSeconds += uint32(uncountedTime.Round(time.Second) / time.Second)
+		decoded.impacts[siteID].isUnreachable = true
 	}
 	return decoded
 }
@@ -86,6 +94,9 @@ func (i *openIncident) addPoP(name string) {
 func (i *openIncident) updateState(current *monitor.Observation) {
 	hasReports := current.HasReports() && current.Time.After(i.heldUntil)
 	for _, impact := range i.impacts {
+		if isUnreachable := impact.unreachableAt.Equal(current.Time); isUnreachable != impact.isUnreachable {
+			impact.isUnreachable, i.hasChanged = isUnreachable, true
+		}
 		if impact.EndTime == nil && (hasReports && impact.observedAt.Before(current.Time) || len(i.subjects) == 0) {
 			impact.EndTime, i.hasChanged = timestamppb.New(impact.observedAt.Add(monitor.Interval)), true
 		}
@@ -117,6 +128,9 @@ func (i *openIncident) encodeRecord(current *monitor.Observation) *historyv1.Rec
 		record.Impacts, record.SiteIds, record.TenantIds = append(record.Impacts, encoded), append(record.SiteIds, impact.siteID), append(record.TenantIds, impact.tenantID)
 		impactPeriod := newPeriod(impact.StartTime, impact.EndTime)
 		record.StartTimesMs, record.EndTimesMs = append(record.StartTimesMs, impactPeriod.startMs), append(record.EndTimesMs, impactPeriod.endMs)
+		if impact.UnreachableSeconds > 0 && impact.unreachableAt.Equal(current.Time) {
+			record.UnreachableSiteIds, record.ObservationTimeMs = append(record.UnreachableSiteIds, impact.siteID), current.Time.UnixMilli()
+		}
 	}
 	return record
 }

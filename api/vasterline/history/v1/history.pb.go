@@ -200,6 +200,9 @@ type Record struct {
 	// In Unix time. An absent end is the greatest value.
 	StartTimesMs []int64 `protobuf:"varint,11,rep,packed,name=start_times_ms,json=startTimesMs,proto3" json:"start_times_ms,omitempty"`
 	EndTimesMs   []int64 `protobuf:"varint,12,rep,packed,name=end_times_ms,json=endTimesMs,proto3" json:"end_times_ms,omitempty"`
+	// The sites that were still down at observation_time_ms, up to which their unreachable_seconds count.
+	UnreachableSiteIds []uint32 `protobuf:"varint,16,rep,packed,name=unreachable_site_ids,json=unreachableSiteIds,proto3" json:"unreachable_site_ids,omitempty"`
+	ObservationTimeMs  int64    `protobuf:"varint,17,opt,name=observation_time_ms,json=observationTimeMs,proto3" json:"observation_time_ms,omitempty"`
 	// Of the incident's cause: the number of subjects that are down, plus the loss ratios of the others.
 	Severity float64 `protobuf:"fixed64,10,opt,name=severity,proto3" json:"severity,omitempty"`
 	// The first root causes of an open incident, and the number of all.
@@ -316,6 +319,20 @@ func (x *Record) GetEndTimesMs() []int64 {
 		return x.EndTimesMs
 	}
 	return nil
+}
+
+func (x *Record) GetUnreachableSiteIds() []uint32 {
+	if x != nil {
+		return x.UnreachableSiteIds
+	}
+	return nil
+}
+
+func (x *Record) GetObservationTimeMs() int64 {
+	if x != nil {
+		return x.ObservationTimeMs
+	}
+	return 0
 }
 
 func (x *Record) GetSeverity() float64 {
@@ -510,7 +527,7 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"G\n" +
 	"\fPullResponse\x127\n" +
-	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\xa8\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x1d.vasterline.history.v1.RecordR\arecords\"\x8a\x05\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
@@ -524,7 +541,9 @@ const file_vasterline_history_v1_history_proto_rawDesc = "" +
 	"tenant_ids\x18\t \x03(\rR\ttenantIds\x12$\n" +
 	"\x0estart_times_ms\x18\v \x03(\x03R\fstartTimesMs\x12 \n" +
 	"\fend_times_ms\x18\f \x03(\x03R\n" +
-	"endTimesMs\x12\x1a\n" +
+	"endTimesMs\x120\n" +
+	"\x14unreachable_site_ids\x18\x10 \x03(\rR\x12unreachableSiteIds\x12.\n" +
+	"\x13observation_time_ms\x18\x11 \x01(\x03R\x11observationTimeMs\x12\x1a\n" +
 	"\bseverity\x18\n" +
 	" \x01(\x01R\bseverity\x124\n" +
 	"\x06causes\x18\r \x03(\v2\x1c.vasterline.history.v1.CauseR\x06causes\x12\x1f\n" +
