@@ -120,7 +120,9 @@ func (t *Tracker) findRootCause(e evaluation, fault monitor.Fault) monitor.Fault
 // assignFault returns the root cause of fault. One that precedes a wider fault keeps its own incident and description.
 func (t *Tracker) assignFault(e evaluation, fault monitor.Fault) *ownedFault {
 	now := e.current.Time
-	if owned, wider := t.owners[fault.Subject], t.findRootCause(e, fault); owned == nil {
+	// A site that has returned must not keep its incident open for as long as its primary PoP is down.
+	lacksOnlyPrimary := fault.GetKind() == vasterlinev1.Incident_SITE && !fault.IsDown()
+	if owned, wider := t.owners[fault.Subject], t.findRootCause(e, fault); owned == nil || lacksOnlyPrimary {
 		fault = wider
 	} else if wider.Subject != fault.Subject && fault.Site == nil {
 		if fault, owned.observedAt, owned.incident.observedAt = wider, now, now; owned.cause != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/solver"
 )
 
 func TestElectionsKeepTheUnreachableTimeOfEachSite(t *testing.T) {
@@ -30,6 +31,27 @@ func TestElectionsKeepTheUnreachableTimeOfEachSite(t *testing.T) {
 			}
 			assert.InDelta(t, 200+extraSeconds, secondsBySite["s3"], 3)
 			assert.InDelta(t, 40, secondsBySite["s4"], 3)
+		})
+	}
+}
+
+func TestADeadPoPExplainsNoLaterFailureOfItsSite(t *testing.T) {
+	for delay, expected := range map[time.Duration][]string{6 * time.Second: {"PoP p1 is down"}, 40 * time.Second: {"site s1 is down", "PoP p1 is down"}} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			s.setPoPState(1, solver.PathDown)
+			s.Run(delay)
+			s.uplinks[1] = controlv1.PathState_PATH_STATE_DOWN
+			s.Run(30 * time.Second)
+			assert.Equal(t, expected, listCauses(s.listIncidents()))
+			assert.Subset(t, s.monitor.GetObservation().Health.Causes, expected)
+			s.electLeader()
+			s.Run(30 * time.Second)
+			s.uplinks[1] = controlv1.PathState_PATH_STATE_UP
+			s.Run(30 * time.Second)
+			incidents := s.listIncidents()
+			assert.Equal(t, expected, listCauses(incidents))
+			assert.InDelta(t, 60, incidents[0].Sites[0].UnreachableSeconds, 3)
+			assert.Equal(t, len(expected) > 1, incidents[0].EndTime != nil, "only the site has recovered")
 		})
 	}
 }

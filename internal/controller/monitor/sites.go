@@ -45,6 +45,8 @@ type Site struct {
 	Attachments []Attachment
 
 	cause string
+	// stablePoP is the last that was LivePoP for rootMemory. A standby PoP lists a dead site for less than that.
+	stablePoP wire.PoPID
 	// connectedPoPs ends with zeros.
 	connectedPoPs [maxConnectedPoPs]wire.PoPID
 	availability  availability
@@ -56,6 +58,8 @@ type siteRecord struct {
 	startup *startup
 	// hasStarted means that a startup has ended since the site joined.
 	hasStarted bool
+	// livePoPSince is when LivePoP last changed.
+	livePoPSince time.Time
 }
 
 // popView holds what each site needs to know of a PoP.
@@ -144,7 +148,12 @@ func (o *observer) observeSites(current *Observation, received map[attachmentKey
 		for _, name := range record.Pops {
 			assigned = append(assigned, &pops[popIDs[name]])
 		}
-		record.updateState(assigned)
+		previousPoP := record.LivePoP
+		if record.updateState(assigned); record.LivePoP != previousPoP {
+			record.livePoPSince = current.Time
+		} else if record.LivePoP != 0 && current.Time.Sub(record.livePoPSince) >= rootMemory {
+			record.stablePoP = record.LivePoP
+		}
 		site := &current.Sites[index]
 		*site = record.Site
 		if len(assigned) > 0 && record.startup.hasEnded(current.Time, site.isConnectedTo(assigned[0].id)) {
@@ -214,6 +223,9 @@ func (s *Site) updateState(assigned []*popView) {
 func (o *Observation) findSiteFaults(site *Site, assigned []*popView, lossyMembers map[Subject]Fault) {
 	// The site depends on its secondary PoP while the primary is drained.
 	primary, expected := assigned[0], assigned[max(slices.IndexFunc(assigned, func(pop *popView) bool { return pop.isInService }), 0)]
+	if secondary := assigned[len(assigned)-1]; site.State == vasterlinev1.SiteStatus_DOWN && !expected.isUsable && secondary.isInService && secondary.id == site.stablePoP {
+		expected = secondary // The site had survived the failure of its primary.
+	}
 	addFault := func(subject Subject, severity float64, description string) {
 		o.Faults = append(o.Faults, Fault{Subject: subject, Severity: severity, PoPs: [2]wire.PoPID{expected.id}, Site: site, description: description})
 		site.State, site.cause = min(site.State, vasterlinev1.SiteStatus_DEGRADED), cmp.Or(site.cause, description)
