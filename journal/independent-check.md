@@ -573,6 +573,9 @@ A heap profile explains the leader's RSS: the collector lets the heap grow to tw
 state about 55 MB, and what a follower also holds about 60 MB. No profile exists of the run with 241 MB. On the same hosts, `37c6aef` had 486 and 520 MB, idle and loaded, and `3f69dbf` 549 and 675 MB. That
 growth is not traced.
 
+A later run looked for a leak with three replicas and three PoPs: 1,820 writes of 1,000 sites each, 42 pauses of the leader and 14 restarts of a PoP in about 16 minutes. The collector's target rose for the first 500 writes,
+while the audit log and the Raft log filled. Its mean then stayed between 304 and 346 MB on every replica, RSS under 460 MB, and the goroutines near 110. That does not cover the planner at full size.
+
 ### Full size on hosts that were too small
 
 By mistake, the first four runs had 2 cores for two PoPs, the capture and the machines' tunnel. Most of those hosts had 14 to 20% steal time under traffic, while the edges' hosts had 1%, so they probably reached a CPU quota.
