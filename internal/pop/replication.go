@@ -142,7 +142,8 @@ func (w *worker) needsExclusiveDiversion(packet *classifiedPacket, egress egress
 	return isSpill || packet.destination.CountEdges() > 1 && w.config.policy.FindBackup(packet.source, &w.flow) == nil
 }
 
-// sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show.
+// sendSuccessorCopy covers a drained egress that has been stopped, which an idle link has yet to show, and a
+// site that has returned to its primary PoP while nothing probed it.
 func (w *worker) sendSuccessorCopy(drained egressChoice, packet *classifiedPacket) {
 	if successor, ok := w.evaluateEgress(packet, drained.successor); ok && successor.routes != nil && packet.copyNumber == 0 {
 		w.tagCopies(packet, drained, successor)

@@ -27,7 +27,7 @@ type egressChoice struct {
 	// site grades the egress's link to the destination site, and rank the whole way there.
 	site failover.Grade
 	rank health.Reason
-	// successor is a PoP of the site that will replace this drained one once a probe confirms it, or 0.
+	// successor is a PoP of the site that will replace this one once a probe confirms it, or 0.
 	successor wire.PoPID
 	// connectedAt is the start of the session with the egress that site refers to.
 	connectedAt time.Duration
@@ -42,12 +42,15 @@ func (e egressChoice) isWorking() bool {
 func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok bool) {
 	const maxScore = 2*int(health.NoFault) + 1
 	bestScore, bestDrainRank := -1, uint64(0)
-	var unconfirmed wire.PoPID
+	var unconfirmed, presumed, bestID wire.PoPID
 	var drainedAt time.Duration
 	for _, id := range w.findSiteMove(packet.destination.Site).candidates {
 		candidate, ok := w.evaluateSuccessor(packet, id, drainedAt)
 		if !ok {
 			continue
+		}
+		if presumed == 0 && candidate.rank == health.HeldDown && w.node.tracker.IsSiteGradePresumed(id, packet.destination.ID) && !w.config.isPoPDrained(id) {
+			presumed = id
 		}
 		score := 2*int(candidate.rank) + 1
 		if w.config.isPoPDrained(id) {
@@ -60,7 +63,7 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 			unconfirmed = id
 		}
 		if drainRank := w.config.getDrainRank(id); score > bestScore || score == bestScore && drainRank > bestDrainRank {
-			best, bestScore, bestDrainRank = candidate, score, drainRank
+			best, bestID, bestScore, bestDrainRank = candidate, id, score, drainRank
 		}
 		if score == maxScore {
 			break
@@ -68,6 +71,8 @@ func (w *worker) selectEgress(packet *classifiedPacket) (best egressChoice, ok b
 	}
 	if best.aggregate != nil && drainedAt == 0 && w.config.isPoPDrained(best.aggregate.egress.id) {
 		best.successor = unconfirmed
+	} else if presumed != bestID { // A router that has returned there has no tunnel to best.
+		best.successor = presumed
 	}
 	return best, bestScore >= 0
 }

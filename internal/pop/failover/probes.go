@@ -81,6 +81,7 @@ func (t *Tracker) startProbing(now time.Duration, probed *Target) {
 func (t *Tracker) addPending(added *Target) {
 	queue := t.getQueue(added)
 	queue.pending[added] = struct{}{}
+	added.isDormant.Store(false)
 	queue.nextPollAt.Store(min(queue.nextPollAt.Load(), added.nextProbeAt.Load()))
 }
 

@@ -40,11 +40,15 @@ func (t *Tracker) storeSiteTarget(key siteKey, site *Target) {
 	shard.Store(&targets)
 }
 
+// getSiteTarget adds a missing target, and resumes the probes of a dormant one.
 func (t *Tracker) getSiteTarget(now time.Duration, key siteKey) *Target {
 	site := t.findSiteTarget(key)
 	if site == nil {
 		site = t.addTarget(now, ProbeRequest{Probe: wire.Probe{Site: key.site}, Egress: key.egress}, NewGrade(health.NoFault))
 		t.storeSiteTarget(key, site)
+	} else if site.isDormant.Load() {
+		site.neededAt.Store(int64(now))
+		t.startProbing(now, site)
 	}
 	return site
 }
@@ -81,6 +85,11 @@ func (t *Tracker) GradeSite(now time.Duration, egress wire.MemberID, site wire.S
 	if known == nil {
 		return NewGrade(health.NoFault)
 	}
+	if known.isDormant.Load() {
+		t.mutex.Lock()
+		known = t.getSiteTarget(now, key)
+		t.mutex.Unlock()
+	}
 	grade := known.Grade()
 	if grade.Reason() != health.NoFault {
 		refreshTime(&known.neededAt, now)
@@ -104,6 +113,12 @@ func (t *Target) findUnconfirmedGrade(member wire.MemberIndex, doubtedAt time.Du
 func (t *Tracker) IsSiteUnconfirmed(egress wire.PoPID, site wire.SiteID) bool {
 	known := t.findSiteTarget(siteKey{site, egress})
 	return known != nil && known.Grade().Fault == health.Unconfirmed
+}
+
+// IsSiteGradePresumed reports whether the link from egress to site was dormant, and no probe has shown its state since.
+func (t *Tracker) IsSiteGradePresumed(egress wire.PoPID, site wire.SiteID) bool {
+	known := t.findSiteTarget(siteKey{site, egress})
+	return known != nil && known.Grade().Fault == health.HeldDown && known.evidenceAt.Load() == 0
 }
 
 // GetSiteRecoveryTime returns when the link from egress to site last recovered from a failure, or 0.

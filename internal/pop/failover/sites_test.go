@@ -2,6 +2,7 @@ package failover
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"vasterline.dev/vasterline/internal/health"
@@ -42,4 +43,19 @@ func TestAnswerAfterARestartConfirmsASiteOnlyAtThatMember(t *testing.T) {
 	assert.Equal(t, health.NoFault, f.GradeSite(f.now, first, site, restartedAt).Reason())
 	assert.Equal(t, health.NoFault, f.GradeSite(f.now, second, site, 0).Reason())
 	assert.Equal(t, Grade{health.NoFault, health.Unconfirmed}, f.GradeSite(f.now, second, site, restartedAt))
+}
+
+func TestFailedSiteWithoutTrafficIsHeldDownWithoutProbes(t *testing.T) {
+	for idleTime, expected := range map[time.Duration]health.Reason{time.Hour: health.HeldDown, dormantRetention: health.NoFault} {
+		f := newFixture()
+		gradeSite := func() health.Reason { return f.GradeSite(f.now, wire.MemberID{PoP: egress}, site, 0).Reason() }
+		f.HandleNotice(f.now, egress, wire.Notice{Site: site, Reason: health.ReportedDown})
+		for _, delay := range []time.Duration{targetRetention + time.Second, idleTime} {
+			f.now += delay
+			assert.Empty(t, f.pollProbes())
+		}
+		assert.Equal(t, expected, gradeSite())
+		f.answerProbesAfter(time.Millisecond)
+		assert.Equal(t, health.NoFault, gradeSite())
+	}
 }

@@ -13,6 +13,8 @@ const (
 	// A target is probed for probeRetention after traffic last needed it, and kept for targetRetention.
 	probeRetention  = 5 * time.Second
 	targetRetention = time.Minute
+	// dormantRetention replaces targetRetention for a failed link to a site. It covers a daily flow.
+	dormantRetention = 26 * time.Hour
 	// timestampResolution keeps workers from writing a shared timestamp for each packet.
 	timestampResolution = 10 * time.Millisecond
 )
@@ -32,6 +34,8 @@ type Target struct {
 	evidenceAt atomic.Int64
 	// recoveredAt is when the last failure of a site ended.
 	recoveredAt atomic.Int64
+	// isDormant means that the probes of a site ended while it had failed. Its next use resumes them.
+	isDormant atomic.Bool
 
 	// request lacks the fields that differ between probes. Its Segments are empty for a site.
 	request ProbeRequest
@@ -125,10 +129,24 @@ func (t *Tracker) removeUnusedTargets(now time.Duration) {
 	}
 	t.cleanupAt = now + probeRetention
 	for _, candidate := range t.targets {
-		if getAge(&candidate.neededAt, now) > targetRetention {
+		switch age := getAge(&candidate.neededAt, now); {
+		case age <= targetRetention || candidate.isDormant.Load() && age <= dormantRetention:
+		case candidate.isSite() && !candidate.Grade().IsWorking():
+			t.suspendProbing(candidate)
+		default:
 			t.removeTarget(candidate)
 		}
 	}
+}
+
+// suspendProbing keeps a trace of the failure of site, or a flow with longer pauses than targetRetention would lose every
+// packet. The link may have recovered since, so it ranks below a healthy one, and above any that has failed.
+func (t *Tracker) suspendProbing(site *Target) {
+	delete(t.siteQueue.pending, site)
+	site.unansweredCount = 0
+	site.evidenceAt.Store(0)
+	site.isDormant.Store(true)
+	t.setGrade(site, NewGrade(health.HeldDown))
 }
 
 func (t *Tracker) setGrade(changed *Target, grade Grade) {

@@ -1,0 +1,16 @@
+# A flow of under a packet a minute never reached a site on its secondary PoP
+
+- **Found by:** an independent model tester of the clients.
+- **Symptom:** with one packet every 65 s, all were lost, to an edge that was cut off from its primary PoP and to a router that had switched.
+- **Cause:** the ingress forgot the failed link a minute after its last use, and takes an unknown link for healthy.
+- **Fix:** the ingress then stops probing, but remembers the link for 26 hours as held down. The next packet resumes the probes. Until their first result, packets go to the other PoP, with a copy to the primary.
+- **Rejected:** probing for as long as the link is down, which costs a probe a second per ingress and offline site. Omitting the copy, which loses the first packet to a router that has returned.
+- **Cost:** an entry per failed link and ingress for 26 hours, and two copies for a round trip.
+- **Tests:** `TestPeriodicFlowReachesASiteOnItsSecondaryPoP`, `TestFirstPacketReachesASiteThatHasReturnedToItsPrimaryPoP`, `TestFailedSiteWithoutTrafficIsHeldDownWithoutProbes`.
+
+## Open
+
+Such a flow still never reaches a backup site (`TestPeriodicFlowReachesABackupSite`, marked as expected to fail), nor a secondary PoP that is drained. Nor does a flow with pauses of over 26 hours reach a secondary PoP.
+
+A copy to the backup site could [reach two sites](bug-packet-at-two-sites.md), and trusting the old failure would [bypass an owner that has returned](bug-stale-backup-verdict.md).
+A fix must hold the packet for a probe's round trip, or probe without end. Neither was built.
