@@ -3,6 +3,7 @@ package pop
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
@@ -18,6 +19,10 @@ type trace struct {
 	*vasterlinev1.TraceResponse
 	config *snapshot
 	role   controlv1.TraceResult_IngressRole
+	// isPreferredMember means that the source's edge sends to this member while it reaches all.
+	isPreferredMember bool
+	// disconnectedEgress is a PoP that has reported no session with the destination, or 0.
+	disconnectedEgress wire.PoPID
 	// sourcePaths has the sending site's access path for each copy.
 	sourcePaths [2]wire.TracedPath
 	// routes has the probes of each copy of the flow's packets.
@@ -31,8 +36,27 @@ func (n *Node) TraceFlow(ctx context.Context, request *vasterlinev1.TraceRequest
 	if err != nil {
 		return nil, err
 	}
-	w, t, planned := n.workers[0], &trace{TraceResponse: &vasterlinev1.TraceResponse{Flow: request}}, make(chan error, 1)
-	w.submitTask(func() { planned <- w.planTrace(t, &flow) })
+	t, err := n.workers[0].runTrace(ctx, request, &flow, 0)
+	if err != nil {
+		return nil, err
+	}
+	if t.Outcome == vasterlinev1.TraceResponse_SITE_UNREACHABLE && t.disconnectedEgress != 0 {
+		// Only packets tell the ingress that an idle site has left a PoP.
+		otherCtx, cancel := context.WithTimeout(ctx, time.Second) // Both traces must end within the leader's timeout.
+		defer cancel()
+		other, err := n.workers[0].runTrace(otherCtx, request, &flow, t.disconnectedEgress)
+		if err == nil && other.Outcome == vasterlinev1.TraceResponse_DELIVERED {
+			other.Explanation += ", but its first packets are lost: " + t.Explanation
+			t = other
+		}
+	}
+	return &controlv1.TraceResult{Response: t.TraceResponse, IngressRole: t.role, IsPreferredMember: t.isPreferredMember}, ctx.Err()
+}
+
+// runTrace avoids the destination's PoP avoidedEgress, unless that is 0.
+func (w *worker) runTrace(ctx context.Context, request *vasterlinev1.TraceRequest, flow *ippacket.Flow, avoidedEgress wire.PoPID) (_ *trace, err error) {
+	t, planned := &trace{TraceResponse: &vasterlinev1.TraceResponse{Flow: request}, disconnectedEgress: avoidedEgress}, make(chan error, 1)
+	w.submitTask(func() { planned <- w.planTrace(t, flow) })
 	select {
 	case err = <-planned:
 	case <-ctx.Done():
@@ -47,7 +71,7 @@ func (n *Node) TraceFlow(ctx context.Context, request *vasterlinev1.TraceRequest
 			t.addRoute(probes)
 		}
 	}
-	return &controlv1.TraceResult{Response: t.TraceResponse, IngressRole: t.role}, ctx.Err()
+	return t, nil
 }
 
 // planTrace makes the decisions of the ingress. It sets either the outcome or the routes.
@@ -60,6 +84,7 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 	t.config, t.Ingress, t.Revision = w.config, self.endpoint.Name, w.config.revision
 	t.sourcePaths = [2]wire.TracedPath{w.describeAccessPath(attached, 0), w.describeAccessPath(attached, 1)}
 	t.role = w.getIngressRole(attached, self)
+	t.isPreferredMember = attached != nil && attached.hasEdge() && w.node.siblings.members.GetView().SelectMember(uint32(source.ID), 0) == w.node.self.Index
 	if len(self.endpoint.Members) > 0 {
 		t.IngressMember = new(uint32(w.node.self.Index))
 	}
@@ -91,7 +116,7 @@ func (w *worker) planTrace(t *trace, flow *ippacket.Flow) error {
 
 func (w *worker) getIngressRole(site *attachedSite, self *popEntry) controlv1.TraceResult_IngressRole {
 	switch {
-	case site.getGrade().Fault == health.ReportedDown:
+	case !site.isConnected(w.Now()):
 		return controlv1.TraceResult_DISCONNECTED
 	case w.Now()-time.Duration(site.lastPacketAt.Load()) < time.Second+activityResolution:
 		return controlv1.TraceResult_ACTIVE
@@ -103,6 +128,13 @@ func (w *worker) getIngressRole(site *attachedSite, self *popEntry) controlv1.Tr
 
 func (w *worker) planTraceRoutes(t *trace, flow *ippacket.Flow, packet *classifiedPacket) {
 	egress, ok := w.selectEgress(packet)
+	if t.disconnectedEgress != 0 {
+		egress, ok = egressChoice{}, false
+		if index := slices.IndexFunc(packet.destination.PoPs, func(id wire.PoPID) bool { return id != t.disconnectedEgress }); index >= 0 {
+			egress, ok = w.evaluateEgress(packet, packet.destination.PoPs[index])
+			ok = ok && !egress.hasFailed()
+		}
+	}
 	if source := w.node.sites.find(packet.source); source != nil && w.selectStandbyTreatment(source, egress, packet) == wire.TreatmentDiverted {
 		t.role = min(t.role, controlv1.TraceResult_AVOIDED)
 	}
@@ -173,6 +205,7 @@ func (t *trace) addRoute(probes []*traceProbe) {
 		t.setOutcome(vasterlinev1.TraceResponse_BROKEN_HOP, "no probe returned from beyond pop %s; the next is pop %s",
 			probes[lastAnsweredIndex].popName, probes[lastAnsweredIndex+1].popName)
 	case health.State(egress.next.State) <= health.Suspect:
+		t.disconnectedEgress = egress.stamp.Segments.Egress()
 		t.setOutcome(vasterlinev1.TraceResponse_SITE_UNREACHABLE, "site %s has no working session with pop %s", t.DestinationSite, egress.popName)
 	case len(probes) == 1:
 		t.setOutcome(vasterlinev1.TraceResponse_DELIVERED, "both sites are at pop %s, so the flow does not cross the backbone", t.Ingress)

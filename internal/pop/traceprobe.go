@@ -142,7 +142,7 @@ func describeSelection(selection link.Selection, preferred wire.ProviderID, copy
 
 // describeAccessPath accepts a nil site.
 func (w *worker) describeAccessPath(site *attachedSite, copyNumber uint8) wire.TracedPath {
-	if site.getState() == health.Down {
+	if site.getState() == health.Down || site.hasEdge() && !site.isConnected(w.Now()) {
 		return wire.TracedPath{Provider: wire.AnyProvider}
 	}
 	if site.tunnel != nil {

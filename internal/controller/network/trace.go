@@ -151,8 +151,14 @@ func SelectIngressTrace(results []*controlv1.TraceResult) (best *controlv1.Trace
 	isDivertedTo := func(result *controlv1.TraceResult) bool {
 		return result.IngressRole == controlv1.TraceResult_AVOIDED && result.Response.GetOutcome() == vasterlinev1.TraceResponse_DELIVERED
 	}
+	winsTie := func(result *controlv1.TraceResult) bool {
+		if isDivertedTo(result) != isDivertedTo(best) {
+			return isDivertedTo(result)
+		}
+		return result.IsPreferredMember && result.Response.GetIngress() == best.Response.GetIngress()
+	}
 	for _, result := range results {
-		if result != nil && (best == nil || result.IngressRole > best.IngressRole || result.IngressRole == best.IngressRole && isDivertedTo(result) && !isDivertedTo(best)) {
+		if result != nil && (best == nil || result.IngressRole > best.IngressRole || result.IngressRole == best.IngressRole && winsTie(result)) {
 			best = result
 		}
 	}

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 func (b *backbone) traceFlow(source, destination int) *v1.TraceResponse {
 	var results []*controlv1.TraceResult
 	site := b.network.topology.Sites[source]
-	for _, index := range []int{site.PrimaryPoP, site.SecondaryPoP} {
-		result, err := b.pops[index].node.TraceFlow(b.t.Context(), &v1.TraceRequest{
+	for _, member := range slices.Concat(b.members[site.PrimaryPoP], b.members[site.SecondaryPoP]) {
+		result, err := member.node.TraceFlow(b.t.Context(), &v1.TraceRequest{
 			Site: b.sites[source].object.GetName(), Protocol: "udp", Dscp: "46",
 			SourceAddress: getSiteAddress(source).String(), DestinationAddress: getSiteAddress(destination).String(),
 		})

@@ -645,11 +645,13 @@ type TraceResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Exactly one of response and error is set.
-	Response      *v1.TraceResponse       `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Error         string                  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	IngressRole   TraceResult_IngressRole `protobuf:"varint,4,opt,name=ingress_role,json=ingressRole,proto3,enum=vasterline.control.v1.TraceResult_IngressRole" json:"ingress_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Response    *v1.TraceResponse       `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	Error       string                  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	IngressRole TraceResult_IngressRole `protobuf:"varint,4,opt,name=ingress_role,json=ingressRole,proto3,enum=vasterline.control.v1.TraceResult_IngressRole" json:"ingress_role,omitempty"`
+	// The site's edge prefers this member of the PoP.
+	IsPreferredMember bool `protobuf:"varint,5,opt,name=is_preferred_member,json=isPreferredMember,proto3" json:"is_preferred_member,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TraceResult) Reset() {
@@ -708,6 +710,13 @@ func (x *TraceResult) GetIngressRole() TraceResult_IngressRole {
 		return x.IngressRole
 	}
 	return TraceResult_DISCONNECTED
+}
+
+func (x *TraceResult) GetIsPreferredMember() bool {
+	if x != nil {
+		return x.IsPreferredMember
+	}
+	return false
 }
 
 // Leadership announces that the replica leads, or with term 0 that it no longer does.
@@ -1194,12 +1203,13 @@ const file_vasterline_control_v1_session_proto_rawDesc = "" +
 	"\x0fdiscard_version\x18\x03 \x01(\v2$.vasterline.control.v1.ConfigVersionR\x0ediscardVersion\"U\n" +
 	"\fTraceCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\arequest\x18\x02 \x01(\v2\x1b.vasterline.v1.TraceRequestR\arequest\"\x84\x02\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.vasterline.v1.TraceRequestR\arequest\"\xb4\x02\n" +
 	"\vTraceResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x128\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.vasterline.v1.TraceResponseR\bresponse\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12Q\n" +
-	"\fingress_role\x18\x04 \x01(\x0e2..vasterline.control.v1.TraceResult.IngressRoleR\vingressRole\"B\n" +
+	"\fingress_role\x18\x04 \x01(\x0e2..vasterline.control.v1.TraceResult.IngressRoleR\vingressRole\x12.\n" +
+	"\x13is_preferred_member\x18\x05 \x01(\bR\x11isPreferredMember\"B\n" +
 	"\vIngressRole\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\v\n" +
 	"\aAVOIDED\x10\x01\x12\b\n" +
