@@ -25,7 +25,16 @@ func (c sendFilteredConn) Receive(timeout time.Duration) ([]udpio.Message, error
 
 // restartEdgeWithSendFilter returns a flag for each uplink of the site at iad, which drops what the edge sends on it.
 func (b *backbone) restartEdgeWithSendFilter() *[wire.MaxUplinks]atomic.Bool {
-	site, isSendBlocked := b.sites[iad], new([wire.MaxUplinks]atomic.Bool)
+	isSendBlocked := new([wire.MaxUplinks]atomic.Bool)
+	b.restartEdgeWithConn(func(conn udpio.Conn) udpio.Conn {
+		return sendFilteredConn{filteredConn{conn, func(message udpio.Message) bool { return isSendBlocked[message.AddressIndex].Load() }}}
+	})
+	return isSendBlocked
+}
+
+// restartEdgeWithConn passes the sockets of the site at iad through wrapConn.
+func (b *backbone) restartEdgeWithConn(wrapConn func(udpio.Conn) udpio.Conn) {
+	site := b.sites[iad]
 	site.stop()
 	site.queue = tun.NewMemoryQueue(func(packet []byte) { b.receivePacket(iad, packet) })
 	var err error
@@ -35,14 +44,12 @@ func (b *backbone) restartEdgeWithSendFilter() *[wire.MaxUplinks]atomic.Bool {
 		Listen: func(options udpio.Options) ([]udpio.Conn, error) {
 			conns, err := b.network.memory.Listen(options)
 			require.NoError(b.t, err)
-			isBlocked := func(message udpio.Message) bool { return isSendBlocked[message.AddressIndex].Load() }
-			return []udpio.Conn{sendFilteredConn{filteredConn{conns[0], isBlocked}}}, nil
+			return []udpio.Conn{wrapConn(conns[0])}, nil
 		},
 	})
 	require.NoError(b.t, err)
 	site.stop = b.startTask(site.node.Run)
 	time.Sleep(stableTime)
-	return isSendBlocked
 }
 
 func (b *backbone) startFlowOfEachKind(source, destination int) (flows []*flow) {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vasterline.dev/vasterline/internal/edge"
+	"vasterline.dev/vasterline/internal/knownbug"
+	"vasterline.dev/vasterline/internal/udpio"
 )
 
 // download is fast enough for a change of uplink to reorder it.
@@ -195,5 +197,23 @@ func TestMeteredBackupIsIdleUntilNeeded(t *testing.T) {
 		bytesPerSecond := (sent[1] + received[1]) / 120
 		b.t.Logf("the idle backup carries %.0f bytes a second", bytesPerSecond)
 		assert.Less(b.t, bytesPerSecond, 50.0)
+	})
+}
+
+func TestMeteredBackupIsIdleWhileTheOtherUplinkReachesOnePoP(t *testing.T) {
+	t.Parallel()
+	runBackbone(t, backboneOptions{seed: 166, popCount: 3, uplinkCount: 2, hasMeteredBackup: true}, func(b *backbone) {
+		b.restartEdgeWithConn(func(conn udpio.Conn) udpio.Conn {
+			return filteredConn{conn, func(message udpio.Message) bool {
+				remote, _, _ := b.network.topology.ParseAddress(message.Remote.Addr().As4())
+				return message.AddressIndex == 0 && remote.Index == iad
+			}}
+		})
+		b.assertNoLoss(observeFlows(b.startFlowsAtIAD(large), stableTime, func() {}))
+		sent, received := b.measureUplinks(stableTime)
+		knownbug.ExpectFailure(b.t, "journal/bug-metered-uplink-beside-working-line.md", knownbug.Deterministic, func(t require.TestingT) {
+			assert.Less(t, 10*sent[1], sent[0])
+			assert.Less(t, 10*received[1], received[0])
+		})
 	})
 }
