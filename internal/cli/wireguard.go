@@ -112,7 +112,7 @@ func (c *apiCall) buildWireGuardFile(ctx context.Context, site *vasterlinev1.Sit
 	if len(publicKey) == 0 {
 		return "", fmt.Errorf("pop %q has no WireGuard key; join it again with \"pop join\"", pop.Name)
 	}
-	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, formatLoopRules(site, routes)+formatSourceHook(site), wireguard.MTU,
+	return fmt.Sprintf(wireGuardFileFormat, site.Name, pop.Name, port.Provider, formatUnreachableRoutes(site, routes)+formatSourceHook(site), wireguard.MTU,
 		base64.StdEncoding.EncodeToString(publicKey), member.Addresses[port.Provider], strings.Join(routes, ", "), wireguard.KeepaliveInterval.Seconds()), err
 }
 
@@ -157,28 +157,17 @@ func excludeAddress(routes []string, address netip.Addr) (remaining []string) {
 	return remaining
 }
 
-// formatPrefixRules accepts a longer route than own, such as that of a nested site, and any route outside the tunnel's
-// interface group. It refuses the rest of own. An unreachable route would hide a wider route to the LAN.
-func formatPrefixRules(own netip.Prefix) string {
-	command := "ip -6 rule"
-	if own.Addr().Is4() {
-		command = "ip rule"
-	}
-	up, down := "ip link set %i group 7399", ""
-	for index, action := range [...]string{
-		fmt.Sprint("lookup main suppress_prefixlength ", own.Bits()), "lookup main suppress_prefixlength 0 suppress_ifgroup 7399", "unreachable",
-	} {
-		selector := fmt.Sprint("priority ", 32700+index, " to ", own)
-		up += fmt.Sprintf(" && %s add %s %s", command, selector, action)
-		down = fmt.Sprintf("%s delete %s || true; %s", command, selector, down)
-	}
-	// The rules may be left from an unclean stop.
-	return fmt.Sprintf("PostUp = %s || true\nPostDown = %s\n", up, strings.TrimSuffix(down, "; "))
-}
+// unreachableRouteFormat takes a prefix and its IP version. The router's own route has a lower metric, but that orders only
+// routes of one length. So a covering route of an interface with an address in the prefix replaces the prefix.
+const unreachableRouteFormat = `PostUp = ip route replace unreachable $({ ip -o address show to %[1]s | ` +
+	`while read _ device _; do ip -%[2]d route show match %[1]s dev $device; done | grep -o "^[^ ]*/[0-9]*" | sort -t / -k 2 -nr; ` +
+	`echo %[1]s; } | sed -n 1p) metric 65535 proto 74
+PostDown = ip -%[2]d route flush type unreachable match %[1]s proto 74
+`
 
-// formatLoopRules returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
+// formatUnreachableRoutes returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
 // routes covers them. A packet for an unused address of the site would otherwise return to the PoP that delivered it.
-func formatLoopRules(site *vasterlinev1.Site, routes []string) string {
+func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
 	var lines strings.Builder
 	for _, text := range slices.Concat(site.Prefixes, site.BackupPrefixes) {
 		own, _ := netip.ParsePrefix(text) // The controller has validated every prefix.
@@ -186,7 +175,11 @@ func formatLoopRules(site *vasterlinev1.Site, routes []string) string {
 			cover, _ := netip.ParsePrefix(route)
 			return cover.Bits() < own.Bits() && cover.Overlaps(own)
 		}) {
-			lines.WriteString(formatPrefixRules(own))
+			version := 6
+			if own.Addr().Is4() {
+				version = 4
+			}
+			fmt.Fprintf(&lines, unreachableRouteFormat, own, version)
 		}
 	}
 	return lines.String()

@@ -357,7 +357,10 @@ func TestDecryptedPacketReachesLANOutsideTenantPrefixes(t *testing.T) {
 		"172.16.5.9" + fromOverlay: "guest", "fd99::9 from fd00:1::5 iif " + device: "guest",
 		"192.168.1.9" + fromOverlay: unreachable, "169.254.0.9" + fromOverlay: unreachable,
 	})
-	h.requireScript("ip route add 172.16.5.128/25 via 192.168.1.1")
+	h.requireScript("ip route add 10.2.8.0/24 via 172.16.5.2; ip rule add iif lan to 172.16.5.9 unreachable priority 30000")
+	h.assertLookups(map[string]string{"10.2.8.1" + fromLAN: unreachable, "172.16.5.9" + fromLAN: unreachable})
+	h.requireScript("ip route delete 10.2.8.0/24; ip route add 172.16.5.128/25 via 192.168.1.1")
+	h.requireStablePass()
 	h.assertLookups(map[string]string{"172.16.5.200" + fromOverlay: unreachable, "172.16.5.200" + fromLAN: "wan"})
 	h.requireScript("ip link delete guest")
 	h.assertLookups(map[string]string{"172.16.5.9" + fromOverlay: unreachable})
@@ -376,4 +379,14 @@ func TestWithdrawnPrefixYieldsOnlyToConnectedSubnet(t *testing.T) {
 		h.requireScript("ip link delete guest")
 		h.assertLookups(map[string]string{"172.16.5.9": unreachable, "172.16.5.9" + fromLAN: unreachable})
 	}
+}
+
+func TestUplinkWithoutDefaultRouteTakesNoPrefixOfTenant(t *testing.T) {
+	config := newConfig("10.1.0.0/16")
+	h := newTestHost(t, config, startNetwork, addDevice, "ip address add 10.200.0.2/8 dev guest; ip route add 10.1.5.0/24 dev guest")
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.7.0.1" + fromLAN: device})
+	config.UplinkAddresses = []netip.Addr{netip.MustParseAddr("10.200.0.2")}
+	h.requireStablePass()
+	h.assertLookups(map[string]string{"10.1.5.1" + fromLAN: device})
 }

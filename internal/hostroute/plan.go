@@ -81,7 +81,9 @@ type planner struct {
 	gatewayRoutes bart.Table[route]
 	// lanRanges are the widest routes of the main table that may take a packet that the edge's tables pass on.
 	lanRanges bart.Lite
-	// lanRuleDestinations cover lanRanges.
+	// translatedRanges are the LAN routes outside the tenant's prefixes.
+	translatedRanges bart.Lite
+	// lanRuleDestinations cover both.
 	lanRuleDestinations bart.Lite
 }
 
@@ -140,7 +142,9 @@ func (p *planner) isWithdrawnFromSubnet(prefix, main netip.Prefix) bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(p.host.addresses, func(address hostAddress) bool { return address.prefix.Masked() == main })
+	return slices.ContainsFunc(p.host.addresses, func(address hostAddress) bool {
+		return address.prefix.Masked() == main && (isSingleSubnet(main) || p.isInSite[address.linkIndex])
+	})
 }
 
 // isSiteAddress is false for an address of an uplink that only this site's default route covers.
@@ -205,7 +209,7 @@ func (p *planner) planRoutes(prefix netip.Prefix) {
 	case !isCovered:
 		// The host may translate a decrypted packet to this LAN. Without an uplink, any link may be one.
 		if isLAN && prefix.Addr().IsGlobalUnicast() && len(p.host.isUplink) > 0 {
-			p.lanRanges.Insert(prefix)
+			p.translatedRanges.Insert(prefix)
 		}
 	case table == hubTable && !isLocal && !isLAN && prefix != cover && !p.isInLANRange(prefix): // The hub's route decides.
 	case isLocal && IsDefaultRoute(cover):

@@ -53,6 +53,7 @@ func (p *planner) planRules() {
 	p.planPoPExemptions(tunnelSources)
 	p.planExemptions()
 	p.planLANRules()
+	p.planTranslatedRules()
 	p.planDecryptedRefusals()
 	p.planEarlyLANRules()
 	p.planIPv6Refusals()
@@ -133,6 +134,15 @@ func (p *planner) planLANRules() {
 		if len(p.lanLinks) == 0 { // The host must answer on its LAN if the edge does not start after a boot.
 			p.addLANRule(rule{step: stepLAN, isHostOnly: true}, prefix, minBits)
 		}
+	}
+}
+
+// planTranslatedRules moves no link to the edge's group, because one may be an uplink without its default route. These
+// rules need none: only a running edge has decrypted packets.
+func (p *planner) planTranslatedRules() {
+	for prefix, minBits := range mergeLANRanges(slices.DeleteFunc(listOutermost(&p.translatedRanges), p.isInLANRange)) {
+		p.lanRuleDestinations.Insert(prefix)
+		p.addLANRule(rule{step: stepLAN, isDecryptedOnly: true}, prefix, minBits)
 	}
 }
 

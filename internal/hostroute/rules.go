@@ -53,8 +53,8 @@ type rule struct {
 	minBits int
 	// isLANOnly makes the lookup suppress the routes of links in defaultLinkGroup.
 	isLANOnly bool
-	// isHostOnly restricts a lookup of mainTable to the host's own packets.
-	isHostOnly bool
+	// isHostOnly restricts a lookup of mainTable to the host's own packets, and isDecryptedOnly to those from the TUN device.
+	isHostOnly, isDecryptedOnly bool
 }
 
 // encodeRule sets every selector, because for a deletion the kernel takes a missing one as a wildcard.
@@ -70,6 +70,8 @@ func (k *kernel) encodeRule(r rule) *netlink.Rule {
 		}
 		if r.isHostOnly {
 			encoded.IifName = "lo"
+		} else if r.isDecryptedOnly {
+			encoded.IifName = k.deviceName
 		}
 		return encoded
 	case r.table != noTable:
@@ -114,6 +116,7 @@ func (k *kernel) decodeRule(family int, listed *netlink.Rule) (rule, bool) {
 		decoded.table = noTable
 	case unix.RT_TABLE_MAIN:
 		decoded.table, decoded.isLANOnly, decoded.isHostOnly = mainTable, listed.SuppressIfgroup == defaultLinkGroup, listed.IifName == "lo"
+		decoded.isDecryptedOnly = listed.IifName == k.deviceName
 	}
 	return decoded, decoded.step >= 0 && decoded.step <= stepEnd && listed.Protocol == ownProtocol
 }
