@@ -390,3 +390,12 @@ func TestUplinkWithoutDefaultRouteTakesNoPrefixOfTenant(t *testing.T) {
 	h.requireStablePass()
 	h.assertLookups(map[string]string{"10.1.5.1" + fromLAN: device})
 }
+
+func TestBorrowedAddressLeavesMulticastOnLAN(t *testing.T) {
+	h := newTestHost(t, newConfig("10.1.0.0/16"), startNetwork, addDevice)
+	h.requireStablePass()
+	output := h.requireScript("ip route get 225.0.0.50 from 10.2.0.1")
+	knownbug.ExpectFailure(t, "journal/bug-edge-borrowed-address-multicast.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.Contains(t, output, "dev lan ")
+	})
+}

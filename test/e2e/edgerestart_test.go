@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"vasterline.dev/vasterline/internal/knownbug"
 )
 
 func TestRestartingEdgeReleasesNothingAndLeavesNothing(t *testing.T) {
@@ -67,4 +69,19 @@ func TestEdgeGuardsRecreatedNamespaceAndExits(t *testing.T) {
 	c.waitForEdgeStatus(h, "was deleted or replaced")
 	createNamespace().waitUntil(`ip route show table 7400 | grep -q "unreachable 10.2.0.0/24"`)
 	assert.EqualError(t, c.processes["red-1"].Wait(), "exit status 1")
+}
+
+func TestEraseRemovesRulesOfAPreviousNamespace(t *testing.T) {
+	c := startCluster(t)
+	edge := c.startEdge("red-1")
+	c.waitForEdgeStatus(edge, "healthy")
+	c.stopNode("red-1")
+	edge.requireScript(`sed -i 's|^\( *\)name: vasterline0|&\n\1network_namespace: /proc/%d/ns/net|' %[2]s; grep -q /ns/net %[2]s`,
+		newHost(t).pid, filepath.Join(c.directory, "red-1.yaml"))
+	output, err := c.runEdgeCommand(edge, "red-1", "erase")
+	require.NoError(t, err, output)
+	rules := edge.requireScript("ip rule")
+	knownbug.ExpectFailure(t, "journal/bug-edge-previous-namespace.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.NotContains(t, rules, "7400")
+	})
 }
