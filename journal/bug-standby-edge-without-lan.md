@@ -22,17 +22,12 @@ Tests: `TestStandbyThatIsSilentlyCutFromItsLANStaysInactive`, `TestEdgeThatIsSil
 An independent model tester found that such an edge stayed active after it had lost the gateway of its LAN. Its role ignored the routing
 errors that make it unready. It is now unelected meanwhile (`TestEdgeWithAHostFaultHandsOverWithoutAnElection`).
 
-## A LAN that only answers
-
-If no LAN host sent by itself, the standby kept the site for good. Its host now supplies the evidence: it answers a forwarded packet with "host unreachable" when
-it cannot resolve the address. While both edges hold the virtual address, an edge that sees that error, and no packet of the LAN since its claim, is unelected for 1.5 s.
-
-- **Cost:** an unused address causes the same error. If the other edge is the one that is cut off, it then has the site until its own first error. One packet of the LAN
-  ends that, unless the edges masquerade it.
-- **Test:** `TestEdgeThatResolvesNoAddressOfAnIdleLANHandsOver`.
-
 ## Open
 
-The standby still takes the site until a LAN host sends or that error occurs (`TestStandbyThatIsSilentlyCutFromAnIdleLANStaysInactive`, marked as expected to fail).
-Linux needs 3 s for an unknown address, and first lets a known one expire, which took 24 s in one run. Taking turns while both hear nothing was rejected
-on paper: it would drop half of a one-way inbound flow after a correct takeover. A complete fix needs active probes of a configured LAN host.
+The standby keeps the site until some LAN host sends a packet to another site, and if both edges masquerade the LAN
+(`TestStandbyThatIsSilentlyCutFromAnIdleLANStaysInactive`, marked as expected to fail). Taking turns while both hear nothing was rejected
+on paper: it would drop half of a one-way inbound flow after a correct takeover. A fix needs active probes of a configured LAN host.
+
+**Failed attempt.** An edge gave up the site when its host sent "host unreachable" and the LAN had sent nothing since its claim. That ended the outage after 24 s,
+when the ARP entry had expired. But an unused address causes the same error. After a correct takeover, an independent model tester's one ping to such an address returned the site
+to the edge that was cut off, for 24 s, and a ping a second cost one-way flows 50%. The change was undone.

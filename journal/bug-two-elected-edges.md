@@ -5,7 +5,6 @@
 **Symptom.** If both edges hold the address and the LAN sends only through the earlier one, that one is active again after 2 s. No packet is lost in the test.
 
 **Cause.** The edges see the same when [a standby is cut from its LAN](bug-standby-edge-without-lan.md), where the earlier rule lost all inbound traffic.
-Restoring the rule would restore that outage. Both hosts hold the address, neither hears the other, and the LAN sends through the earlier one, so no rule on those inputs serves both cases.
-Waiting for "host unreachable" would tell them apart, but that took 24 s in one run, against 2 s. Anything faster needs probes of a configured LAN host, which were not built.
+Restoring the rule would restore that outage. Telling the cases apart needs probes on the LAN, which were not built.
 
 **Test.** `TestEdgeThatGainedTheAddressLastStaysActive`.

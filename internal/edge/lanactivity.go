@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/wire"
 )
 
@@ -16,35 +15,23 @@ import (
 // lanTimeout also gives the LAN time to follow the virtual address.
 const lanTimeout, lanCheckInterval = 2 * time.Second, 100 * time.Millisecond
 
-// unreachableTimeout lets a weaker role reach the other edge, which may have to wait for minClaimInterval.
-const unreachableTimeout = minClaimInterval + 2*statusRetryInterval
-
 // lanActivity is safe for concurrent use.
 type lanActivity struct {
 	// seenAt is the time of the last packet from another host, or of the last election that was not tentative.
-	seenAt atomic.Int64
-	// unreachableAt is the time of the host's last ippacket.HostUnreachable.
-	unreachableAt atomic.Int64
+	seenAt        atomic.Int64
 	hostAddresses atomic.Pointer[[]netip.Addr]
 }
 
 // SetHostAddresses names the source addresses whose packets say nothing about the LAN.
 func (n *Node) SetHostAddresses(addresses []netip.Addr) { n.lan.hostAddresses.Store(&addresses) }
 
-func (l *lanActivity) recordPacket(now time.Duration, packet []byte, flow *ippacket.Flow) {
-	if now-time.Duration(l.seenAt.Load()) < lanCheckInterval || !flow.Source.IsGlobalUnicast() {
+func (l *lanActivity) recordPacket(now time.Duration, source netip.Addr) {
+	if now-time.Duration(l.seenAt.Load()) < lanCheckInterval || !source.IsGlobalUnicast() {
 		return
 	}
-	if own := l.hostAddresses.Load(); own == nil || !slices.Contains(*own, flow.Source) {
+	if own := l.hostAddresses.Load(); own == nil || !slices.Contains(*own, source) {
 		l.seenAt.Store(int64(now))
-	} else if ippacket.IsICMPError(packet, flow) && ippacket.HostUnreachable().MatchesPacket(packet, flow) {
-		l.unreachableAt.Store(int64(now))
 	}
-}
-
-// isUnreachable reports whether the host has just failed to resolve a LAN address, and the LAN has sent nothing since claimedAt.
-func (l *lanActivity) isUnreachable(now, claimedAt time.Duration) bool {
-	return time.Duration(l.seenAt.Load()) <= claimedAt && time.Duration(l.unreachableAt.Load()) > max(claimedAt, now-unreachableTimeout)
 }
 
 // adjustRole weakens wire.EdgeElected while both edges hold the virtual address and the LAN sends nothing through this one.
@@ -53,11 +40,8 @@ func (r *receiver) adjustRole(role, otherRole wire.EdgeRole) wire.EdgeRole {
 		return role
 	}
 	r.takeover.updateAt = r.Now() + lanCheckInterval
-	switch {
-	case r.Now()-time.Duration(r.node.lan.seenAt.Load()) <= lanTimeout:
-		return role
-	case r.node.lan.isUnreachable(r.Now(), r.takeover.claimedAt):
-		return wire.EdgeUnelected
+	if r.Now()-time.Duration(r.node.lan.seenAt.Load()) > lanTimeout {
+		return wire.EdgeAvailable
 	}
-	return wire.EdgeAvailable
+	return role
 }

@@ -74,7 +74,7 @@ func (s *sender) sendPacket(packet []byte) drop.Reason {
 		s.node.sendTooBig(packet)
 		return drop.TooBig
 	}
-	s.node.lan.recordPacket(s.Now(), packet, &s.flow)
+	s.node.lan.recordPacket(s.Now(), s.flow.Source)
 	s.correctICMPSource(packet)
 	if s.flow.Fragment != ippacket.Unfragmented {
 		s.fragments.ResolveFragment(s.Now(), s.node.site, &s.flow)

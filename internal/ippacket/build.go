@@ -1,7 +1,6 @@
 package ippacket
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"net/netip"
@@ -39,19 +38,6 @@ type ICMPError struct {
 
 // NoRoute reports that no site has the destination address.
 func NoRoute() ICMPError { return ICMPError{ipv4Type: 3, ipv6Type: 1} }
-
-// HostUnreachable reports that a router has found no link-layer address for the next hop.
-func HostUnreachable() ICMPError {
-	return ICMPError{ipv4Type: 3, ipv4Code: 1, ipv6Type: 1, ipv6Code: 3}
-}
-
-// MatchesPacket reports whether packet, from which flow was parsed, has the type and code of e. It must pass IsICMPError.
-func (e ICMPError) MatchesPacket(packet []byte, flow *Flow) bool {
-	if flow.Protocol == ProtocolICMP {
-		return bytes.HasPrefix(packet[flow.TransportOffset:], []byte{e.ipv4Type, e.ipv4Code})
-	}
-	return bytes.HasPrefix(packet[flow.TransportOffset:], []byte{e.ipv6Type, e.ipv6Code})
-}
 
 // Prohibited reports that policy denies the packet.
 func Prohibited() ICMPError { return ICMPError{ipv4Type: 3, ipv4Code: 13, ipv6Type: 1, ipv6Code: 1} }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vasterline.dev/vasterline/internal/ippacket"
 	"vasterline.dev/vasterline/internal/knownbug"
 )
 
@@ -58,35 +57,6 @@ func TestStandbyThatIsSilentlyCutFromAnIdleLANStaysInactive(t *testing.T) {
 		knownbug.ExpectFailure(b.t, "journal/bug-standby-edge-without-lan.md", knownbug.Deterministic, func(t require.TestingT) {
 			require.False(t, p.hosts[1].IsActive())
 		})
-	})
-}
-
-func TestEdgeThatResolvesNoAddressOfAnIdleLANHandsOver(t *testing.T) {
-	t.Parallel()
-	runBackbone(t, backboneOptions{seed: 173, popCount: 3, uplinkCount: 2}, func(b *backbone) {
-		p, hostAddress := b.startTwoEdges(true), getSiteAddress(iad).Next()
-		requireActiveAfterError := func(hostIndex int, reason ippacket.ICMPError, expectedIndex int) {
-			b.t.Helper()
-			cause := ippacket.AppendUDP(nil, &ippacket.Flow{Source: getSiteAddress(lhr), Destination: hostAddress}, nil)
-			packet, _ := ippacket.AppendICMPError(nil, cause, reason)
-			p.hosts[hostIndex].SetHostAddresses([]netip.Addr{hostAddress})
-			p.hosts[hostIndex].queue.Inject(packet)
-			for range 4 {
-				time.Sleep(time.Second)
-				require.True(b.t, p.hosts[expectedIndex].IsActive() && !p.hosts[1-expectedIndex].IsActive())
-			}
-		}
-		requireActiveAfterError(0, ippacket.HostUnreachable(), 0) // Only this edge holds the address.
-		p.hosts[1].SetElected(true)
-		time.Sleep(3 * time.Second)
-		requireActiveAfterError(1, ippacket.TooBig(1300), 1)
-		requireActiveAfterError(1, ippacket.HostUnreachable(), 0)
-		requireActiveAfterError(0, ippacket.HostUnreachable(), 1) // The first error may have been for an unused address.
-
-		p.gateway.Store(p.hosts[1].queue)
-		b.scheduleFlow(sparse, iad, lhr, 0, 1)
-		time.Sleep(stableTime)
-		requireActiveAfterError(1, ippacket.HostUnreachable(), 1) // The LAN has sent through this edge.
 	})
 }
 
