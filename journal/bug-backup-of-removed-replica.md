@@ -7,9 +7,10 @@
 **Cause.** The command did not check the membership. Nor would the log always show the removal, which a replica can learn from a peer's hello.
 
 **Fix.** A replica records the state `removed` in its marker. The command then fails, unless it has `--salvage`.
+A tester of that fix found that a replica which was unreachable at its removal never learned of it. Its former peers now answer its frames with the membership.
 
-**Limit.** A replica that was stopped before it learned of its removal, or was removed while it ran 0.2.0, has no such record. Its backup is as old as that of any stopped replica.
+**Limit.** A replica that has reached no member since its removal, or ran only 0.2.0, has no such record. Its backup is as old as that of any stopped replica.
 
 **Cost.** One sync at the removal.
 
-**Test.** `TestOfflineBackupOfARemovedReplicaIsIncomplete`.
+**Tests.** `TestOfflineBackupOfARemovedReplicaIsIncomplete` and `TestReplicaLearnsOfARemovalThatItMissed`.

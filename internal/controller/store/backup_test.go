@@ -105,3 +105,18 @@ func TestOfflineBackupOfARemovedReplicaIsIncomplete(t *testing.T) {
 		require.NoError(t, writeBackup(remaining))
 	})
 }
+
+func TestReplicaLearnsOfARemovalThatItMissed(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader, followers := c.waitForLeader()
+		removed := followers[0]
+		c.killReplicas(removed)
+		require.NoError(t, c.getReplica(leader).RemoveMember(t.Context(), removed))
+		time.Sleep(10 * time.Second)
+		c.startReplicas(removed)
+		c.waitForState(removed, StateRemoved)
+		c.writeValues(leader, "a")
+		c.killReplicas(removed)
+		require.ErrorIs(t, WriteOfflineBackup(c.getDirectories(removed), &listMachine{}, io.Discard), ErrIncompleteBackup)
+	})
+}

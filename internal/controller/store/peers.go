@@ -237,6 +237,7 @@ func (s *Store) receiveFrame(id uint64, origin *hello, received frame) {
 	p, message := s.peers[id], received.message
 	if p == nil || origin.generationID != s.marker.generationID {
 		s.announceGeneration(id, origin)
+		s.announceRemoval(id, origin)
 		return
 	}
 	if p.frameBootID != 0 && p.frameBootID != origin.BootID && time.Since(p.bootTime) > lateFrameTimeout {

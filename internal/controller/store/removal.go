@@ -44,6 +44,17 @@ func (s *Store) RemoveMember(ctx context.Context, id uint64) error {
 	return s.ConfirmMembership(ctx)
 }
 
+// announceRemoval sends the membership to a replica that was unreachable at its removal.
+func (s *Store) announceRemoval(id uint64, origin *hello) {
+	if index := origin.Membership.findMember(id); index >= 0 && s.peers[id] == nil &&
+		origin.generationID == s.marker.generationID && origin.Membership.Index < s.getMembership().Index {
+		member := origin.Membership.Members[index]
+		s.sendSingleHello(member, func(err error) {
+			s.options.Logger.Warn("a removed replica is running: erase it", "replica", member.Name, "error", err)
+		})
+	}
+}
+
 // recordRemoval updates marker.IsRemoved after a change of s.state.
 func (s *Store) recordRemoval() {
 	isRemoved := s.state == StateRemoved || s.marker.IsRemoved && s.state != StateLeader && s.state != StateFollower
