@@ -64,11 +64,12 @@ func decodeIncident(record *historyv1.Record, observedAt time.Time) *openInciden
 		impact := &trackedImpact{SiteImpact: decodeImpact(record, index), siteID: siteID, tenantID: record.TenantIds[index], observedAt: observedAt}
 		decoded.impacts[siteID], impact.isDirect = impact, impact.UnreachableSeconds > 0 || impact.MovedToPop != ""
 	}
-	// A record is seldom rewritten while its sites stay down.
+	// While a site stays down, its record is rewritten when the count has doubled. Any further time had no leader.
 	uncountedTime := max(observedAt.Sub(time.UnixMilli(record.ObservationTimeMs)), 0)
 	for _, siteID := range record.UnreachableSiteIds {
-		decoded.impacts[siteID].UnreachableSeconds += uint32(uncountedTime.Round(time.Second) / time.Second)
-		decoded.impacts[siteID].isUnreachable = true
+		impact := decoded.impacts[siteID]
+		impact.UnreachableSeconds += min(uint32(uncountedTime.Round(time.Second)/time.Second), impact.UnreachableSeconds)
+		impact.isUnreachable = true
 	}
 	return decoded
 }

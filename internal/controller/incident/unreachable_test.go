@@ -55,3 +55,16 @@ func TestADeadPoPExplainsNoLaterFailureOfItsSite(t *testing.T) {
 		})
 	}
 }
+
+func TestLongControllerOutageIsNoUnreachableTime(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.uplinks[3] = controlv1.PathState_PATH_STATE_DOWN
+		s.Run(16 * time.Second)
+		s.stopMonitor()
+		s.uplinks[3] = controlv1.PathState_PATH_STATE_UP
+		s.Run(5 * time.Minute)
+		s.electLeader()
+		s.Run(time.Minute)
+		assert.InDelta(t, 16, s.listIncidents()[0].Sites[0].UnreachableSeconds, 8)
+	})
+}
