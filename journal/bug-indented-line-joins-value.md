@@ -9,6 +9,8 @@ An indented `destination_ports:[22]` likewise became part of a rule's name, and 
 
 **Fix.** No YAML file may have an unquoted value of several lines.
 
-**Cost.** A long name that a generator wraps needs quotes.
+**A regression.** An independent model tester of that fix found it quadratic in the length of a line: 112 s for 3 MB. Each search now continues from the last (`TestEachValueIsSearchedAfterThePreviousOne`).
+
+**Cost.** A long name that a generator wraps needs quotes, and so does one with spaces whose anchor is on the line before.
 
 **Tests.** `TestAmbiguousValuesAreRejected` and `TestUnambiguousValuesAreAccepted`.

@@ -54,8 +54,13 @@ func rejectLocalTags(fileName string, text []byte, roots []*yaml.Node) error {
 func rejectMultilineScalars(fileName string, text []byte, roots []*yaml.Node) error {
 	getLines := sync.OnceValue(func() []string { return lineBreak.Split(string(text), -1) })
 	if node := findNode(roots, func(node *yaml.Node) bool {
-		return node.Kind == yaml.ScalarNode && node.Style&^yaml.TaggedStyle == 0 && strings.ContainsFunc(node.Value, unicode.IsSpace) &&
-			!strings.Contains(getLines()[node.Line-1], node.Value)
+		if node.Kind != yaml.ScalarNode || node.Style&^yaml.TaggedStyle != 0 || !strings.ContainsFunc(node.Value, unicode.IsSpace) {
+			return false
+		}
+		// Nodes are in the order of the text, so each part of a long line is searched once.
+		_, remainder, isOnOneLine := strings.Cut(getLines()[node.Line-1], node.Value)
+		getLines()[node.Line-1] = remainder
+		return !isOnOneLine
 	}); node != nil {
 		return fmt.Errorf("%s:%d: the value continues on a later line; correct the indentation of that line, or quote the value", fileName, node.Line)
 	}
