@@ -11,6 +11,9 @@ one failure of a port at different times.
 
 **Rejected.** Ignoring every standby of a PoP with a drained port would hide the failure of another port.
 
+**Unchanged.** `status --wait` and that member's `pop undrain` wait until it is active, because it could not take over from the next member of a rolling restart. A hold-down that
+lasts 12 s beyond the port's undrain is a fault.
+
 **Cost.** One field in the report, which 0.2.0 ignores.
 
 **Tests.** `TestAStandbyForADrainedPortIsNoFault` and `TestStandbyReportsWhetherOnlyADrainedPortHasFailed`.
