@@ -11,7 +11,11 @@
 | A stall of 900 ms moves calls | A silent peer counts as down after 750 ms | 13 of 30 flows | `TestStallOf900MillisecondsMovesNoCall` |
 | An election moves calls of a host with a standing queue | The new leader lacks the minimum delays from before the queue | 3 to 7 reroutes, and none without the election | `TestElectionMovesNoCallBehindAStandingQueue` |
 
-**Attempts.** [Late hosts](late-hosts.md), [the last mile](last-mile.md) and [the collapse](congestion-collapse.md) have the earlier ones. No further fix was tried.
+**Attempts.** [Late hosts](late-hosts.md), [the last mile](last-mile.md) and [the collapse](congestion-collapse.md) have the earlier ones.
+Two further ones failed:
+
+- Waiting 1.1 s for a silent peer keeps the calls in place, but a dead peer is then not down within a second (`TestPeerThatDiesDuringAnOverloadIsDownWithinASecond`).
+- With that wait and a pacer's buffer of 400 ms, the drain still lost 12 packets, and bulk can wait five times as long.
 
 **Not shown by a test.** Virtual time repeated neither the herd nor the gaps of 4 to 10 s after a provider's failure with little spare CPU time.
 With 1 to 10% spare, 4 to 12 PoPs lost no call's packet 3 s after a starvation, and the longest gap of an outage was 0.52 s.

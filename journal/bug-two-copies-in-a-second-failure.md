@@ -16,6 +16,6 @@ providers were all held down, a hedge on any provider replaced the planned secon
 **Cost.** Until the next epoch, the substitute may be slower than the best provider. A two-copy class sends three copies while both of its routes are held down.
 
 **Open.** The copies share a provider if the other copy's route uses all that are left, or if both take backups. A hedge still replaces the second copy if the copies end at different machines,
-because a third one would make an edge in quarantine drop the packet.
+because a third one would make an edge in quarantine drop the packet. Sending that third copy anyway was tried, and the case with members still lost 4 packets instead of 13.
 
 **Test.** `TestTwoCopiesLoseNothingInASecondProviderOutage`, for all 12 pairs of providers, and `TestTwoCopiesLoseNothingWhileProvidersFlap`, whose case with members is expected to fail.

@@ -23,3 +23,5 @@ In a tenant with backup sites, the first round trip to an address passes one mem
 marked as expected to fail). Two members that get the same packet may disagree on whether the owner is down, and neither knows that the other is alive. If each delivers
 where it sees fit, the packet [reaches two sites](bug-packet-at-two-sites.md). If both may deliver only to the owner, every first round trip is lost while the owner is down. The
 edge therefore uses a second member only once it has a pin for the address.
+
+**Failed attempt:** using the second member without a pin. That test then lost nothing, but `TestSparseTwoCopyFlowsLoseNothingLongAfterABackupSiteChanged` lost packets although no member had failed.
