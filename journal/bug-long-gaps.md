@@ -31,7 +31,7 @@ Of 2,000 rounds with 4 to 6 faults other than loss, eight broke `recovery`, and 
 | A site's last PoP only receives, beyond a cable cut, and the ingress has no controller | The same | By reading, the copies of last resort take only the direct path. |
 | A site's primary PoP only sends, its other PoP restarts, and two members of the ingress are down | 3.1 s | The ingress sends nothing that reaches the restarted PoP. Why is unknown. |
 
-The third row needs the copies that failed for the first. For the fourth, a further copy to a second member was tried: in virtual time, on a line that the copies overloaded, sites then received packets twice.
+The third row needs the copies that failed for the first. For the fourth, a further copy to a second member was tried in virtual time. The gap remained, and an upload at 41% of a line that only sent lost 10 to 20% instead of nothing.
 The second has [no fix](bug-one-way-backbone.md) that keeps the protection against replay. No fix was tried for the last three.
 
 **Tests.** `TestSiteThatOnlySendsSurvivesRestartsOfBothItsPoPs` and `TestFlowsSurviveFurtherFaultsDuringAOneWayFault` are expected to fail.
