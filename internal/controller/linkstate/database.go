@@ -70,8 +70,8 @@ type pathStateSet [wire.MaxProviders]solver.PathState
 func (s *peerStatus) isReachable() bool { return s.states != pathStateSet{} }
 
 type delaySample struct {
-	rawMicros, roundTripMicros, excessMicros uint32
-	sentBps                                  uint64
+	rawMicros, roundTripMicros, excessMicros, jitterMicros uint32
+	sentBps                                                uint64
 }
 
 // New returns a database without PoPs.

@@ -1,6 +1,7 @@
 package linkstate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,10 +22,16 @@ const (
 	noiseFactor = 10
 	// A reported excess rests on a fraction of a second of jitter, so its peak is kept and decays by sample.
 	excessDecay = 0.9
+	// sustainedSampleCount periodic reports span more than one of a link's delay windows.
+	sustainedSampleCount = 4
 	// A rise above the noise is believed after riseSampleCount samples, or at once from stepMicros.
 	riseSampleCount = 3
 	stepMicros      = 8000
 )
+
+// excessBound is how far jitter and queues may raise a reported minimum above the base delay: peakMicros
+// in one report, and the sum of the other two in each of sustainedSampleCount consecutive reports.
+type excessBound struct{ peakMicros, sustainedJitterMicros, sustainedQueueMicros float32 }
 
 // delayFilter estimates a path's base delay. Jitter and queues only add delay, so a lower sample
 // is always believed, and a higher one only when noise cannot explain it.
@@ -33,25 +40,27 @@ type delayFilter struct {
 	// minima holds the current and the previous window.
 	minima                  [2]float32
 	lastMicros, noiseMicros float32
-	excessMicros            float32
+	excess                  excessBound
 	riseMinimum             float32
 	// sampleMicros is the latest sample. lastMicros is the same without an ignored rise.
 	sampleMicros float32
 	// heldMicros replaces a sample whose rise is ignored. The last fallLength samples were well below it.
 	heldMicros                            float32
 	windowSamples, riseLength, fallLength uint8
-	isValid                               bool
+	// The last excessLength samples exceeded heldMicros by more than the sustained bound.
+	excessLength uint8
+	isValid      bool
 }
 
-// addSample takes a delay that jitter and queues may have raised by up to excessMicros. It reports
+// addSample takes a delay that jitter and queues may have raised by up to bound. It reports
 // whether the base delay has stepped down, by more than noise can explain.
-func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
+func (f *delayFilter) addSample(micros float32, bound excessBound) (hasFallen bool) {
 	if !f.isValid {
 		*f = delayFilter{publishedMicros: micros, minima: [2]float32{micros, micros}, lastMicros: micros, heldMicros: micros, isValid: true}
 	}
-	f.sampleMicros, f.excessMicros = micros, max(excessMicros, f.excessMicros*excessDecay)
+	f.sampleMicros = micros
 	// Otherwise whichever path has the traffic would look slowest, and calls would take turns on them.
-	if f.updateHeldDelay(micros); micros <= f.heldMicros+f.excessMicros {
+	if f.updateHeldDelay(micros); f.updateExcess(micros, bound) {
 		micros = min(micros, f.heldMicros)
 	}
 	band := noiseFactor*f.noiseMicros + minDeadBandMicros
@@ -80,6 +89,17 @@ func (f *delayFilter) addSample(micros, excessMicros float32) (hasFallen bool) {
 		f.publishedMicros = base
 	}
 	return hasFallen
+}
+
+// updateExcess reports whether jitter and queues can explain how far micros is above heldMicros.
+func (f *delayFilter) updateExcess(micros float32, bound excessBound) (isExplained bool) {
+	bound.peakMicros = max(bound.peakMicros, f.excess.peakMicros*excessDecay)
+	bound.sustainedJitterMicros = max(bound.sustainedJitterMicros, f.excess.sustainedJitterMicros*excessDecay)
+	f.excess, f.excessLength = bound, min(f.excessLength+1, sustainedSampleCount)
+	if micros <= f.heldMicros+bound.sustainedJitterMicros+bound.sustainedQueueMicros {
+		f.excessLength = 0
+	}
+	return micros <= f.heldMicros+bound.peakMicros && f.excessLength < sustainedSampleCount
 }
 
 // updateHeldDelay follows the base delay, but a sudden fall only once it has outlasted any one datagram's
@@ -157,19 +177,32 @@ func (d *Database) filterDelays(now time.Time) {
 
 // boundExcessDelay returns how far a path's reported minimum may be above its base delay. On a busy
 // slow link, periodic probes and calls can always arrive behind the same few large datagrams.
-func (d *Database) boundExcessDelay(from, to, provider int) float32 {
+func (d *Database) boundExcessDelay(from, to, provider int) excessBound {
 	const queuedBits = 5 * 8 * wire.UnderlayMTU
 	sample := d.pops[from].peers[to].samples[provider]
-	excessMicros := float64(sample.excessMicros)
+	var queueMicros, queueSquareSum float64
 	addLink := func(loadBps uint64, capacityBps float64, measuredBps uint64) {
 		if lowerCapacity(&capacityBps, measuredBps); capacityBps > 0 {
-			excessMicros += min(float64(loadBps)/capacityBps, 1) * queuedBits / capacityBps * 1e6
+			linkMicros := min(float64(loadBps)/capacityBps, 1) * queuedBits / capacityBps * 1e6
+			queueMicros, queueSquareSum = queueMicros+linkMicros, queueSquareSum+linkMicros*linkMicros
 		}
 	}
 	addLink(sample.sentBps, d.declared.Path(from, to, provider).CapacityBps, d.pops[from].peers[to].status.measuredBps[provider])
 	addLink(d.pops[from].portLoads[provider].sentBps, d.declared.PoPs[from].Ports[provider].OutboundBps, d.pops[from].ports[provider].measuredOutboundBps)
 	addLink(d.pops[to].portLoads[provider].receivedBps, d.declared.PoPs[to].Ports[provider].InboundBps, d.pops[to].ports[provider].measuredInboundBps)
-	return float32(excessMicros)
+	// The three queues are not all at their peak for long.
+	return excessBound{float32(float64(sample.excessMicros) + queueMicros), float32(sample.boundSustainedJitter()), float32(math.Sqrt(queueSquareSum))}
+}
+
+// boundSustainedJitter limits excessMicros by sentBps. The fewer datagrams a path carries, the
+// sooner a fast one has no late one ahead of it (journal/bug-hidden-delay-rise.md).
+func (s delaySample) boundSustainedJitter() float64 {
+	const lightLoadBps = 500e3
+	if s.excessMicros == 0 {
+		return 0
+	}
+	jitterMicros := cmp.Or(s.jitterMicros, s.excessMicros) // Version 0.1.0 reports no jitter.
+	return min(float64(s.excessMicros), float64(jitterMicros)*math.Sqrt(max(float64(s.sentBps)/lightLoadBps, 1)))
 }
 
 // setDelays publishes the filtered delays in the fitted time base.

@@ -242,9 +242,9 @@ func TestFirstReportAfterARestartMakesNoPeerSuspect(t *testing.T) {
 func TestRiseThatJitterExplainsIsIgnored(t *testing.T) {
 	for riseMicros, expected := range map[float32]float32{4000: 10_000, 6000: 16_000} {
 		var filter delayFilter
-		filter.addSample(10_000, 0)
+		filter.addSample(10_000, excessBound{})
 		for range 4 * windowSampleCount {
-			filter.addSample(10_000+riseMicros, 5000)
+			filter.addSample(10_000+riseMicros, excessBound{peakMicros: 5000, sustainedJitterMicros: 5000})
 		}
 		assert.InDelta(t, expected, filter.publishedMicros, 0)
 	}
@@ -294,13 +294,27 @@ func TestMissedProbeCountsAsDownOnlyDuringAWideFailure(t *testing.T) {
 func TestOnlyALastingFallIsHeldUnderJitter(t *testing.T) {
 	for fallLength, expected := range map[int]float32{5: 50_000, 2 * windowSampleCount: 43_000} {
 		var filter delayFilter
-		filter.addSample(50_000, 0)
+		filter.addSample(50_000, excessBound{})
 		for range fallLength {
-			filter.addSample(43_000, 0)
+			filter.addSample(43_000, excessBound{})
 		}
 		for range 3 * windowSampleCount {
-			filter.addSample(50_000, 20_000)
+			filter.addSample(50_000, excessBound{peakMicros: 20_000, sustainedJitterMicros: 20_000})
 		}
 		assert.InDelta(t, expected, filter.publishedMicros, 0)
+	}
+}
+
+func TestRiseAboveTheSustainedBoundIsPublishedOnlyIfItLasts(t *testing.T) {
+	bound := excessBound{peakMicros: 20_000, sustainedJitterMicros: 6000, sustainedQueueMicros: 3000}
+	for riseLength, expectedMicros := range map[int]float32{sustainedSampleCount - 1: 10_000, sustainedSampleCount: 22_000} {
+		var filter delayFilter
+		for range 3 {
+			filter.addSample(10_000, bound)
+			for range riseLength {
+				filter.addSample(22_000, bound)
+			}
+			assert.InDelta(t, expectedMicros, filter.publishedMicros, 0)
+		}
 	}
 }

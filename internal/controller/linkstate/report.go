@@ -43,7 +43,7 @@ func (d *Database) Update(report *controlv1.Report, receivedAt time.Time) (hasCh
 		if to := d.findPoP(load.Peer); to >= 0 && load.Provider < wire.MaxProviders {
 			statuses[to].measuredBps[load.Provider] = load.MeasuredCapacityBps
 			sample := &pop.peers[to].samples[load.Provider]
-			sample.excessMicros, sample.sentBps = load.DelayExcessUs, load.SentBps
+			sample.excessMicros, sample.jitterMicros, sample.sentBps = load.DelayExcessUs, load.JitterUs, load.SentBps
 		}
 	}
 	for to, status := range statuses {
