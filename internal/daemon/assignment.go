@@ -187,7 +187,6 @@ func buildRouting(config *nodeconfig.Edge, assignment *vasterlinev1.Assignment, 
 		routing.PoPAddresses = listPoPAddresses(assignment)
 		for _, uplink := range config.Uplinks {
 			routing.UplinkNames = append(routing.UplinkNames, uplink.Interface)
-			routing.UplinkAddresses = append(routing.UplinkAddresses, uplink.Address)
 		}
 		for _, uplink := range listUplinks(config) {
 			if source := uplink.Address.Addr(); source.IsValid() {

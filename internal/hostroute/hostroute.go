@@ -31,10 +31,9 @@ type Config struct {
 	// Addresses of the device. For an IP version without one, it borrows an address that the host has in SitePrefixes.
 	Addresses []netip.Prefix
 	LANRoutes []nodeconfig.LANRoute
-	// UplinkNames and the holders of UplinkAddresses add to the interfaces that have a default route or a route to one of PoPAddresses.
-	UplinkNames     []string
-	UplinkAddresses []netip.Addr
-	PoPAddresses    []netip.Addr
+	// UplinkNames adds to the interfaces that have a default route or a route to one of PoPAddresses.
+	UplinkNames  []string
+	PoPAddresses []netip.Addr
 	// TunnelSources are the addresses that the edge's sockets are bound to.
 	TunnelSources []netip.Addr
 

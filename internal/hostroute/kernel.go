@@ -123,11 +123,6 @@ func (k *kernel) readHost(config *Config) (current *host, err error) {
 			current.isUplink[index] = true
 		}
 	}
-	for _, address := range current.addresses {
-		if slices.Contains(config.UplinkAddresses, address.prefix.Addr()) {
-			current.isUplink[address.linkIndex] = true
-		}
-	}
 	return current, err
 }
 

@@ -124,6 +124,11 @@ func (l *leader) readReservations() (hasChanged bool) {
 	if slices.Equal(l.reservationSets, l.activeSets) {
 		return false
 	}
+	for _, set := range l.activeSets {
+		if !slices.Contains(l.reservationSets, set) {
+			l.refreshFrozenDemands(set)
+		}
+	}
 	l.activeSets = slices.Clone(l.reservationSets)
 	for _, set := range l.activeSets {
 		if set.frozenDemands == nil {
@@ -134,6 +139,23 @@ func (l *leader) readReservations() (hasChanged bool) {
 		}
 	}
 	return true
+}
+
+// refreshFrozenDemands gives the later sets the demands that replace the reservations of expired.
+func (l *leader) refreshFrozenDemands(expired *reservationSet) {
+	for id, state := range l.ingresses {
+		hasMoved := func(demand solver.Demand) bool { return l.mayMove(expired, id, demandKey{demand.Egress, demand.Class}) }
+		moved := slices.DeleteFunc(state.demands.listDemands(state.report.ReceivedAt), func(demand solver.Demand) bool { return !hasMoved(demand) })
+		for _, set := range l.activeSets {
+			set.frozenDemands[id] = append(slices.DeleteFunc(set.frozenDemands[id], hasMoved), moved...)
+		}
+	}
+}
+
+// mayMove reports whether set may move bulk to or from a pair.
+func (l *leader) mayMove(set *reservationSet, ingress wire.PoPID, key demandKey) bool {
+	isEnd := func(pop wire.PoPID) bool { return pop == ingress || pop == key.egress }
+	return l.isBulk(key.class) && slices.ContainsFunc(set.handovers, func(h solver.Handover) bool { return isEnd(h.From) || isEnd(h.To) })
 }
 
 func (l *leader) solveWithReservations(input solver.Input) *solver.Plan {
@@ -155,9 +177,8 @@ func (l *leader) solveWithReservations(input solver.Input) *solver.Plan {
 
 // findHandover returns the newest set that may move bulk to or from a pair, or nil.
 func (l *leader) findHandover(ingress wire.PoPID, key demandKey) *reservationSet {
-	isEnd := func(pop wire.PoPID) bool { return pop == ingress || pop == key.egress }
 	for _, set := range slices.Backward(l.activeSets) {
-		if l.isBulk(key.class) && slices.ContainsFunc(set.handovers, func(h solver.Handover) bool { return isEnd(h.From) || isEnd(h.To) }) {
+		if l.mayMove(set, ingress, key) {
 			return set
 		}
 	}
