@@ -8,4 +8,6 @@
 
 **Fix.** Nothing is overdue while a follower hears no PoP. **Cost:** if the PoPs return to followers only, they get the revisions about 1 s later, or 3 s for a large update.
 
-**Test.** `TestFollowerLeavesTheBacklogOfAPartitionToTheLeader`.
+**Failed attempt.** At first a follower looked for PoPs once a second, and an independent model tester saw a deny rule take up to 2.2 s. At 50 ms, it took up to 1.03 s.
+
+**Tests.** `TestFollowerLeavesTheBacklogOfAPartitionToTheLeader` and `TestFollowerDeliversSoonAfterAPartitionEndsOnlyForIt`.

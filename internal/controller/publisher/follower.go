@@ -40,6 +40,8 @@ func (p *Publisher) watchReceipts(ctx context.Context) {
 			overdueSince = time.Time{}
 			p.isDeliveryStalled.Store(false)
 			p.markOverdue(wire.ConfigVersion{})
+			_ = ctxtime.Sleep(ctx, 5*receiptInterval) // The leader's time starts when a PoP is heard.
+			continue
 		default:
 			overdueSince = cmp.Or(overdueSince, waitStart)
 			p.isDeliveryStalled.Store(time.Since(overdueSince) >= largeRelayDelay)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -79,6 +80,29 @@ func TestFollowerLeavesTheBacklogOfAPartitionToTheLeader(t *testing.T) {
 		requireState(t, pop, 4001, 1, 1)
 		require.Less(t, followerBytes.Load(), leaderBytes.Load()/3)
 	})
+}
+
+func TestFollowerDeliversSoonAfterAPartitionEndsOnlyForIt(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
+		runWithConnectedPoP(t, func(t *testing.T, cluster *testCluster, pop *testPoP) {
+			for index := range cluster.replicas {
+				cluster.isIsolated[firstReplicaID+index].Store(true)
+			}
+			time.Sleep(3*time.Second + offset)
+			cluster.isIsolated[firstReplicaID+1].Store(false)
+			cluster.addSite()
+			// Without a recent receipt, the wait ends at once.
+			for startedAt := time.Now(); time.Since(startedAt) == 0; {
+				time.Sleep(10 * time.Millisecond)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+				startedAt = time.Now()
+				cluster.replicas[1].WaitForReceipt(ctx, wire.ConfigVersion{Revision: 1000})
+				cancel()
+			}
+			time.Sleep(1100 * time.Millisecond)
+			requireState(t, pop, 2, 1, 1)
+		})
+	}
 }
 
 func TestFollowerDeliversALargeUpdateThatTheLeaderDoesNot(t *testing.T) {
