@@ -158,9 +158,9 @@ func excludeAddress(routes []string, address netip.Addr) (remaining []string) {
 }
 
 // unreachableRouteFormat takes a prefix and its IP version. The router's own route has a lower metric, but that orders only
-// routes of one length. So a covering route of an interface with an address in the prefix replaces the prefix.
+// routes of one length. So a covering subnet of an interface with an address in the prefix replaces the prefix.
 const unreachableRouteFormat = `PostUp = ip route replace unreachable $({ ip -o address show to %[1]s | ` +
-	`while read _ device _; do ip -%[2]d route show match %[1]s dev $device; done | grep -o "^[^ ]*/[0-9]*" | sort -t / -k 2 -nr; ` +
+	`while read _ device _; do ip -%[2]d route show match %[1]s dev $device proto kernel; done | grep -o "^[^ ]*/[0-9]*" | sort -t / -k 2 -nr; ` +
 	`echo %[1]s; } | sed -n 1p) metric 65535 proto 74
 PostDown = ip -%[2]d route flush type unreachable match %[1]s proto 74
 `

@@ -69,8 +69,7 @@ type planner struct {
 	config *Config
 	host   *host
 	// isLocal maps the tenant's present and withdrawn prefixes to whether this site receives their packets.
-	isLocal     bart.Table[bool]
-	isWithdrawn map[netip.Prefix]bool
+	isLocal bart.Table[bool]
 	// isLAN maps the main table's routes other than default routes to whether they avoid the uplinks.
 	isLAN bart.Table[bool]
 	// hubPrefixes are the default routes of other sites.
@@ -88,7 +87,7 @@ type planner struct {
 }
 
 func planState(config *Config, host *host) *plan {
-	p := &planner{config: config, host: host, isInSite: map[int]bool{}, isWithdrawn: map[netip.Prefix]bool{}}
+	p := &planner{config: config, host: host, isInSite: map[int]bool{}}
 	p.state = newState(2 * max(len(config.KnownPrefixes), len(config.RemotePrefixes)))
 	p.addPresentPrefixes()
 	p.planAddresses()
@@ -129,22 +128,8 @@ func (p *planner) addWithdrawnPrefixes() {
 	for _, prefix := range p.config.KnownPrefixes {
 		if cover, isLocal, _ := p.isLocal.LookupPrefixLPM(prefix); cover != prefix {
 			p.isLocal.Insert(prefix, isLocal)
-			p.isWithdrawn[prefix] = true
 		}
 	}
-}
-
-// isWithdrawnFromSubnet reports whether main is a connected subnet in which no site has prefix any longer. A route
-// with a gateway does not qualify, because that router may send a withdrawn prefix to its ISP.
-func (p *planner) isWithdrawnFromSubnet(prefix, main netip.Prefix) bool {
-	for cover := range p.isLocal.Supernets(prefix) {
-		if cover.Bits() > main.Bits() && !p.isWithdrawn[cover] {
-			return false
-		}
-	}
-	return slices.ContainsFunc(p.host.addresses, func(address hostAddress) bool {
-		return address.prefix.Masked() == main && (isSingleSubnet(main) || p.isInSite[address.linkIndex])
-	})
 }
 
 // isSiteAddress is false for an address of an uplink that only this site's default route covers.
@@ -207,14 +192,14 @@ func (p *planner) planRoutes(prefix netip.Prefix) {
 	}
 	switch {
 	case !isCovered:
-		// The host may translate a decrypted packet to this LAN. Without an uplink, any link may be one.
-		if isLAN && prefix.Addr().IsGlobalUnicast() && len(p.host.isUplink) > 0 {
+		// The host may translate a decrypted packet to this LAN. While no uplink leads to the PoPs, any link may be one.
+		if isLAN && prefix.Addr().IsGlobalUnicast() && (len(p.host.isUplink) > 0 || len(p.config.PoPAddresses) == 0) {
 			p.translatedRanges.Insert(prefix)
 		}
 	case table == hubTable && !isLocal && !isLAN && prefix != cover && !p.isInLANRange(prefix): // The hub's route decides.
 	case isLocal && IsDefaultRoute(cover):
 		p.addThrowRoutes(table, prefix)
-	case isLocal && !hasMainRoute, isLAN && (isLocal || main.Bits() >= cover.Bits() || p.isWithdrawnFromSubnet(cover, main)):
+	case isLocal && !hasMainRoute, isLAN && (isLocal || main.Bits() >= cover.Bits()):
 		p.addThrowRoutes(table, prefix)
 		p.addUnreachableRoute(guardTable, prefix)
 		p.lanRanges.Insert(p.findLANRange(prefix))

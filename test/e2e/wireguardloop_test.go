@@ -31,6 +31,10 @@ func TestWireGuardFileKeepsAWiderLANRoute(t *testing.T) {
 	assert.Regexp(t, `(?s)(No route to host.*){2}`, router.requireScript("ip address flush dev core; "+lookUpRoutes))
 	assert.NotContains(t, router.requireScript("wg-quick down wg0 2>/dev/null; ip route; ip -6 route"), "unreachable")
 
+	router.requireScript("ip address add 10.1.0.253/30 dev core; ip route add 10.1.0.0/16 via 10.1.0.254; wg-quick up wg0")
+	assert.NotContains(t, router.requireScript(lookUpRoutes), "dev core", "a gateway may be an ISP")
+	router.requireScript("wg-quick down wg0; ip address flush dev core")
+
 	output := router.requireScript("ip route add 10.1.0.0/16 dev core; wg-quick up wg0; " + lookUpRoutes)
 	knownbug.ExpectFailure(t, "journal/bug-wireguard-file-routes.md", knownbug.Deterministic, func(t require.TestingT) {
 		assert.Contains(t, output, "dev core ", "an interface without an address in the prefix")
