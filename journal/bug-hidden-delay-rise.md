@@ -30,3 +30,5 @@ Jitter that reorders still makes a call change its path about 16 times before it
 | Apply a tighter bound on jitter to single reports | 10 of 500 with 40 ms |
 
 **Tests.** `TestCallsLeaveASlowerPathWithLoadOrJitter` and `TestRiseAboveTheSustainedBoundIsPublishedOnlyIfItLasts`. `TestCallsLeaveASlightlySlowerPathWithLoadOrJitter` shows what remains.
+
+An independent model tester saw a probable cost on busy cores. With 25 to 30 ms of jitter on all providers, calls took a path at 116% of the best in 4 of 21 runs, and in none of 21 before the fix. The hidden rises were larger, so the fix stays.

@@ -157,14 +157,6 @@ func excludeAddress(routes []string, address netip.Addr) (remaining []string) {
 	return remaining
 }
 
-// unreachableRouteFormat takes a prefix and its IP version. The router's own route has a lower metric, but that orders only
-// routes of one length. So a covering subnet of an interface with an address in the prefix replaces the prefix.
-const unreachableRouteFormat = `PostUp = ip route replace unreachable $({ ip -o address show to %[1]s | ` +
-	`while read _ device _; do ip -%[2]d route show match %[1]s dev $device proto kernel; done | grep -o "^[^ ]*/[0-9]*" | sort -t / -k 2 -nr; ` +
-	`echo %[1]s; } | sed -n 1p) metric 65535 proto 74
-PostDown = ip -%[2]d route flush type unreachable match %[1]s proto 74
-`
-
 // formatUnreachableRoutes returns wg-quick lines that keep the site's own prefixes out of the tunnel where one of
 // routes covers them. A packet for an unused address of the site would otherwise return to the PoP that delivered it.
 func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
@@ -175,11 +167,8 @@ func formatUnreachableRoutes(site *vasterlinev1.Site, routes []string) string {
 			cover, _ := netip.ParsePrefix(route)
 			return cover.Bits() < own.Bits() && cover.Overlaps(own)
 		}) {
-			version := 6
-			if own.Addr().Is4() {
-				version = 4
-			}
-			fmt.Fprintf(&lines, unreachableRouteFormat, own, version)
+			// The router's own route to the prefix has a lower metric.
+			fmt.Fprintf(&lines, "PostUp = ip route replace unreachable %[1]s metric 65535\nPostDown = ip route delete unreachable %[1]s metric 65535\n", own)
 		}
 	}
 	return lines.String()

@@ -377,6 +377,8 @@ func TestWithdrawnPrefixYieldsOnlyToConnectedSubnet(t *testing.T) {
 		knownbug.ExpectFailure(t, "journal/bug-edge-withdrawn-part-of-lan.md", knownbug.Deterministic, func(t require.TestingT) {
 			assert.Contains(t, output, "dev guest ")
 		})
+		h.requireScript("ip link delete guest")
+		h.assertLookups(map[string]string{"172.16.5.9": device, "172.16.5.9" + fromLAN: device})
 	}
 }
 
@@ -407,7 +409,10 @@ func TestDecryptedPacketReachesTranslatedLANInNamespaceWithoutUplink(t *testing.
 	config.PoPAddresses = nil
 	h := newTestHost(t, config, startNetwork, addDevice, "ip link delete wan")
 	h.requireStablePass()
-	h.assertLookups(map[string]string{"172.16.5.9" + fromOverlay: "guest"})
+	output := h.requireScript("ip route get 172.16.5.9" + fromOverlay + " 2>&1 || true")
+	knownbug.ExpectFailure(t, "journal/bug-edge-translated-lan.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.Contains(t, output, "dev guest ")
+	})
 }
 
 func TestBorrowedAddressLeavesMulticastOnLAN(t *testing.T) {

@@ -192,8 +192,8 @@ func (p *planner) planRoutes(prefix netip.Prefix) {
 	}
 	switch {
 	case !isCovered:
-		// The host may translate a decrypted packet to this LAN. While no uplink leads to the PoPs, any link may be one.
-		if isLAN && prefix.Addr().IsGlobalUnicast() && (len(p.host.isUplink) > 0 || len(p.config.PoPAddresses) == 0) {
+		// The host may translate a decrypted packet to this LAN. Without an uplink, any link may be one.
+		if isLAN && prefix.Addr().IsGlobalUnicast() && len(p.host.isUplink) > 0 {
 			p.translatedRanges.Insert(prefix)
 		}
 	case table == hubTable && !isLocal && !isLAN && prefix != cover && !p.isInLANRange(prefix): // The hub's route decides.

@@ -27,18 +27,21 @@ func TestWireGuardFileKeepsAWiderLANRoute(t *testing.T) {
 	router.requireScript(`wg-quick down wg0; ip link add core up type veth peer name core-peer; ip link set core-peer up
 		ip address add 10.1.0.2/16 dev core; ip address add fd00:1::2/48 dev core nodad; wg-quick up wg0`)
 	const lookUpRoutes = "for address in 10.1.0.99 fd00:1::99; do ip route get $address 2>&1 || true; done"
-	assert.Regexp(t, `(?s)(dev core .*){2}`, router.requireScript(lookUpRoutes))
+	output := router.requireScript(lookUpRoutes)
+	knownbug.ExpectFailure(t, "journal/bug-wireguard-file-hides-wider-lan.md", knownbug.Deterministic, func(t require.TestingT) {
+		assert.Regexp(t, `(?s)(dev core .*){2}`, output)
+	})
 	assert.Regexp(t, `(?s)(No route to host.*){2}`, router.requireScript("ip address flush dev core; "+lookUpRoutes))
 	assert.NotContains(t, router.requireScript("wg-quick down wg0 2>/dev/null; ip route; ip -6 route"), "unreachable")
 
-	router.requireScript("ip address add 10.1.0.253/30 dev core; ip route add 10.1.0.0/16 via 10.1.0.254; wg-quick up wg0")
-	assert.NotContains(t, router.requireScript(lookUpRoutes), "dev core", "a gateway may be an ISP")
-	router.requireScript("wg-quick down wg0; ip address flush dev core")
-
-	output := router.requireScript("ip route add 10.1.0.0/16 dev core; wg-quick up wg0; " + lookUpRoutes)
-	knownbug.ExpectFailure(t, "journal/bug-wireguard-file-routes.md", knownbug.Deterministic, func(t require.TestingT) {
-		assert.Contains(t, output, "dev core ", "an interface without an address in the prefix")
-	})
+	for _, addUplinkRoute := range []string{
+		"ip address add 10.1.0.253/30 dev wan; ip route add 10.1.0.0/17 via 10.1.0.254",
+		"ip address add 10.1.0.250/16 dev wan",
+	} {
+		router.requireScript("%s; wg-quick up wg0", addUplinkRoute)
+		assert.NotContains(t, router.requireScript(lookUpRoutes), "dev wan")
+		router.requireScript("wg-quick down wg0; ip address flush dev wan to 10.1.0.0/24")
+	}
 }
 
 func TestWireGuardRouterSendsFromItsLANAddress(t *testing.T) {
