@@ -21,16 +21,16 @@ Each connection keeps its HMAC states, and the lists are compared directly. Afte
 
 ## Open
 
-After these fixes, three runs of each version alternated on an idle machine with 32 cores. The figures are medians.
+With those fixes, one of three runs on an idle machine with 32 cores was valid, against all three of 0.2.0. Two further causes were
+[followers that resent a partition's revisions](bug-followers-resent-a-partition.md) and [the epochs of site moves](bug-site-moves-doubled-the-epochs.md).
+After both fixes, six runs of each version alternated:
 
-| | 0.2.0 | 772ab63 |
+| Steal time | 0.3.0 | 0.2.0 |
 | --- | --- | --- |
-| Valid runs that passed | 3 | 1 |
-| Steal time of each run | 0.4, 3.2, 0.7% | 3.2, 0.3, 0.2% |
-| Cores of all PoPs, and of all replicas | 11.6, 1.5 | 12.5, 2.3 |
-| Epochs | 195 | 334 |
-| Latency of a write | 0.78 s | 1.29 s |
+| Up to 0.4% | 3 of 3 passed | 2 of 2 passed |
+| 1.8 to 3.9% | 0 of 2, with outages of 3.0 and 12.8 s | 0 of 3, with outages of 3.3 to 4.0 s |
+| 18% or more | 0 of 1 | 0 of 1 |
 
-The other two runs were invalid, with outages of 8.1 and 3.4 s. All three had longer gaps after the last fault, in a period that includes the PoPs' reconnection to the controller.
-Each follower then sends every PoP the partition's revisions, beside the leader. `TestFollowerLeavesTheBacklogOfAPartitionToTheLeader` shows that and is expected to fail, but its share of the gaps is not measured.
-The further epochs come from site moves, each of which now publishes its reservations. No test of `make test` is large enough to show the overload itself.
+Version 0.3.0 still takes [more CPU time](../docs/performance.md#version-030), and failed at less steal time than 0.2.0 had.
+More of its writes time out. The further round trips of a write are the probable cause, which was not traced. With 26 PoPs, a partition of all PoPs caused no timeout, and two killed replicas 18 instead of 6.
+No test of `make test` is large enough to show either.
