@@ -17,4 +17,4 @@ a leader would have written again. Within that bound, a recovery without a leade
 
 **Cost.** Up to 5 bytes per unreachable site in an open incident. Version 0.2.0 ignores both fields.
 
-**Tests.** `TestElectionsKeepTheUnreachableTimeOfEachSite` and `TestLongControllerOutageIsNoUnreachableTime`.
+**Tests.** `TestElectionsKeepTheUnreachableTimeOfEachSite` and `TestLongControllerOutageIsNoUnreachableTime`. `TestRecoveryWithoutALeaderEndsTheUnreachableTime` shows the remaining error, and is expected to fail.

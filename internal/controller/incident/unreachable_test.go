@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	controlv1 "vasterline.dev/vasterline/api/vasterline/control/v1"
+	"vasterline.dev/vasterline/internal/knownbug"
 	"vasterline.dev/vasterline/internal/solver"
 )
 
@@ -66,5 +68,21 @@ func TestLongControllerOutageIsNoUnreachableTime(t *testing.T) {
 		s.electLeader()
 		s.Run(time.Minute)
 		assert.InDelta(t, 16, s.listIncidents()[0].Sites[0].UnreachableSeconds, 8)
+	})
+}
+
+func TestRecoveryWithoutALeaderEndsTheUnreachableTime(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.uplinks[3] = controlv1.PathState_PATH_STATE_DOWN
+		s.Run(40 * time.Second)
+		s.stopMonitor()
+		s.uplinks[3] = controlv1.PathState_PATH_STATE_UP
+		s.Run(5 * time.Minute)
+		s.electLeader()
+		s.Run(time.Minute)
+		seconds := s.listIncidents()[0].Sites[0].UnreachableSeconds
+		knownbug.ExpectFailure(t, "journal/bug-election-shortens-unreachable-time.md", knownbug.Deterministic, func(t require.TestingT) {
+			assert.InDelta(t, 40, seconds, 8)
+		})
 	})
 }
